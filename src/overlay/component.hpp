@@ -31,6 +31,7 @@ enum class Change : std::uint8_t {
   ticket_renewed,       ///< The session has a new ticket, with the same claims.
   route_changed,        ///< The machine's routes, or the IP of a replica's host name, have changed.
   session_replacing,    ///< This device replaces its own session. signed_out follows.
+  visibility_changed,   ///< Context::is_invisible has changed.
 };
 
 /// A session whose existence the directory has stated.
@@ -125,6 +126,8 @@ struct Context : Environment {
   link::UplinkScheduler* uplink = nullptr;
   /// While a command is being started, how long it has already waited; otherwise 0.
   Duration command_queue_delay{};
+  /// The signed-in user is invisible. It is set before Change::signed_in is broadcast.
+  bool is_invisible = false;
 
   /// Returns the rate at which this peer may send now. It changes, so read it at each use.
   std::uint32_t get_uplink_kbps() const;

@@ -138,6 +138,14 @@ struct ListChangeResult {
   std::uint32_t log_position = 0;
 };
 
+/// A session that has dialled this user, and the proof in its invite.
+struct Caller : link::SessionId {
+  Caller(const link::SessionId& session, std::uint64_t proof = 0)
+      : link::SessionId(session), proof(proof) {}
+
+  std::uint64_t proof;
+};
+
 struct RingPermit {
   /// permit_lifetime after the request was first sent. It may already have passed.
   TimePoint expiry;
@@ -168,15 +176,19 @@ class DirectoryService {
   /// Fails with `blocked`, with `cancelled` if the caller has signed out, or with `superseded` if
   /// either epoch is not current. If this session is the replaced one, Change::superseded is
   /// broadcast too.
-  virtual void request_permit(TimePoint now, const link::SessionId& caller,
+  virtual void request_permit(TimePoint now, const Caller& caller,
                               Callback<RingPermit> callback) = 0;
   /// The same, but asks every replica at once, because a user waits for it.
-  virtual void request_urgent_permit(TimePoint now, const link::SessionId& caller,
+  virtual void request_urgent_permit(TimePoint now, const Caller& caller,
                                      Callback<RingPermit> callback) {
     request_permit(now, caller, std::move(callback));
   }
 
-  /// Rate-limited per caller. Fails with unknown_user if there is no such account, and with
+  /// For this session's invites to `callee`. See directory::compute_caller_proof.
+  virtual std::uint64_t compute_caller_proof(UserId /*callee*/) const { return 0; }
+
+  /// Rate-limited per caller. The hint is empty for a user that has signed out, or is invisible
+  /// and not a mutual contact. Fails with unknown_user if there is no such account, and with
   /// `blocked` if `user` has blocked the caller.
   virtual void fetch_location_hint(TimePoint now, UserId user, Callback<Location> callback) = 0;
 
@@ -239,6 +251,8 @@ class ContactService {
 
   /// Returns false only if the device holds the current block list, and `user` is not in it.
   virtual bool may_be_blocked(UserId user) const = 0;
+  /// Returns whether this user is invisible, and `user` is not known as an unblocked contact.
+  virtual bool is_hidden_from(UserId /*user*/) const { return false; }
 
   virtual KeyQuery build_key_query(UserId contact) const = 0;
   /// Returns a key of this user if `watcher` is the latest known session of a contact that is not

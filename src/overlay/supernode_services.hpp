@@ -14,6 +14,7 @@ struct AttachedClient {
   bool is_primary = false;
   /// The source of its last keepalive.
   Address address;
+  bool is_invisible = false;
 };
 
 enum class DetachReason : std::uint8_t {

@@ -103,7 +103,16 @@ struct Peer::Components final : overlay::Listener,
   }
 
   void handle_change(TimePoint now, overlay::Change change) override {
-    visit_components([&](overlay::Component& component) { component.handle_change(now, change); });
+    // The first attachment must be told whether the user is invisible.
+    const overlay::Component* first = change == overlay::Change::signed_in ? &presence : nullptr;
+    if (first != nullptr) {
+      presence.handle_change(now, change);
+    }
+    visit_components([&](overlay::Component& component) {
+      if (&component != first) {
+        component.handle_change(now, change);
+      }
+    });
   }
 
   void handle_call_party_changed(TimePoint now, std::optional<UserId> user) override {

@@ -242,7 +242,7 @@ struct AttachmentPeer final : Node,
   void handle_audio(CallId, std::uint32_t, ByteView) override {}
   void hash_password(std::string, const crypto::Salt&, const crypto::PasswordCost&,
                      PasswordHasher::Callback) override {}
-  void request_permit(TimePoint, const link::SessionId&,
+  void request_permit(TimePoint, const overlay::Caller&,
                       overlay::Callback<overlay::RingPermit>) override {}
   void fetch_location_hint(TimePoint, UserId, overlay::Callback<overlay::Location>) override {}
   void fetch_contact_list(TimePoint, overlay::Callback<overlay::ContactList>) override {}

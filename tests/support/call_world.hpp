@@ -260,7 +260,7 @@ struct CallClient final : CallNode,
   const overlay::SessionInfo* get_session() const override { return session ? &*session : nullptr; }
   bool is_signing_in() const override { return has_started_sign_in; }
 
-  void request_permit(TimePoint now, const link::SessionId& caller,
+  void request_permit(TimePoint now, const overlay::Caller& caller,
                       overlay::Callback<overlay::RingPermit> callback) override {
     Result<overlay::RingPermit> result =
         overlay::RingPermit{now + permit_lifetime, now.time_since_epoch()};

@@ -96,7 +96,7 @@ class PresenceDirectory final : public overlay::DirectoryService {
   // Presence uses none of these.
   bool is_signing_in() const override { return false; }
   void restart_session(TimePoint) override {}
-  void request_permit(TimePoint, const link::SessionId&,
+  void request_permit(TimePoint, const overlay::Caller&,
                       overlay::Callback<overlay::RingPermit>) override {}
   void fetch_location_hint(TimePoint, UserId, overlay::Callback<overlay::Location>) override {}
   void fetch_supernodes(TimePoint, const overlay::AddressList&, bool,

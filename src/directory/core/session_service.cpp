@@ -2,6 +2,7 @@
 
 #include "crypto/user_name.hpp"
 #include "directory/core/contact_queries.hpp"
+#include "directory/core/session_disclosure.hpp"
 
 namespace cedarline::directory {
 namespace {
@@ -224,12 +225,14 @@ proto::Command SessionService::build_command(TimePoint now,
       break;
     case Request::kGetPermit:
       command.mutable_record_permit();
-      command.set_call_party(request.get_permit().caller());
+      command.set_call_party(filter_call_party(request.get_permit().caller(), pending.session.user,
+                                               request.get_permit()));
       break;
     case Request::kValidateSession:
       if (request.validate_session() != 0) {
         command.mutable_record_call();
-        command.set_call_party(request.validate_session());
+        command.set_call_party(filter_call_party(request.validate_session(), pending.session.user,
+                                                 request.party_permit()));
       }
       break;
     case Request::kGetSupernodes: {
@@ -359,7 +362,12 @@ SessionService::Outcome SessionService::evaluate_request(TimePoint now,
       }
       describe_last_loss(context_.state.get_version_offsets(), response);
       if (const SessionRow* party =
-              context_.state.get_sessions().find_row(UserId{request.validate_session()})) {
+              context_.state.get_sessions().find_row(UserId{request.validate_session()});
+          is_party_hidden(party, row.user, request.party_permit())) {
+        // As for a permit. Without one the party's epoch is unknown, and 0 ends no call.
+        response.set_epoch(request.has_party_permit() ? request.party_permit().caller_epoch() + 1
+                                                      : 0);
+      } else if (party != nullptr) {
         response.set_epoch(party->epoch);
         response.set_is_resumed(party->resume_counter != 0);
       }
@@ -444,6 +452,12 @@ proto::Response SessionService::evaluate_permit(const SessionRow& callee,
                                                 const proto::PermitRequest& request) const {
   proto::Response response;
   const SessionRow* caller = context_.state.get_sessions().find_row(UserId{request.caller()});
+  // A true proof of an ended session cannot be told from a false one.
+  if (caller != nullptr && is_invisible(*caller) && is_party_hidden(caller, callee.user, request)) {
+    response.set_epoch(request.caller_epoch() + 1);
+    response.set_verdict(proto::CALLER_SUPERSEDED);
+    return response;
+  }
   response.set_epoch(caller != nullptr ? caller->epoch : 0);
   if (caller == nullptr || caller->session_id == 0 || caller->epoch != request.caller_epoch()) {
     response.set_verdict(proto::CALLER_SUPERSEDED);
@@ -457,6 +471,22 @@ proto::Response SessionService::evaluate_permit(const SessionRow& callee,
   return response;
 }
 
+bool SessionService::is_party_hidden(const SessionRow* party, UserId reader,
+                                     const proto::PermitRequest& permit) const {
+  return party != nullptr &&
+         (has_blocked(*party, reader) ||
+          is_invisible_to(context_.state.get_accounts(), *party, reader)) &&
+         !has_dialled(*party, reader, permit);
+}
+
+std::uint64_t SessionService::filter_call_party(std::uint64_t party, UserId reader,
+                                                const proto::PermitRequest& permit) const {
+  const auto lock = context_.state.lock_for_reading();
+  return is_party_hidden(context_.state.get_sessions().find_row(UserId{party}), reader, permit)
+             ? 0
+             : party;
+}
+
 bool SessionService::has_blocked(const SessionRow& callee, UserId caller) const {
   return callee.has_blocked_users != 0 &&
          context_.state.get_accounts().has_blocked(callee.user, caller);
@@ -468,9 +498,12 @@ SessionService::Outcome SessionService::find_location(UserId caller, UserId user
   if (const SessionRow* row = context_.state.get_sessions().find_row(user)) {
     if (has_blocked(*row, caller)) {
       response.set_verdict(proto::CALLER_BLOCKED);
+    } else if (row->session_id != 0 &&
+               !is_invisible_to(context_.state.get_accounts(), *row, caller)) {
+      // Otherwise the reply is empty, so an invisible user looks like one that has signed out.
+      response.set_epoch(row->epoch);
+      add_addresses(*response.mutable_pool()->mutable_supernodes(), decode_hint(row->hint));
     }
-    response.set_epoch(row->epoch);
-    add_addresses(*response.mutable_pool()->mutable_supernodes(), decode_hint(row->hint));
   } else if (!context_.state.get_accounts().find_account(user)) {
     return tl::unexpected(Failure{ErrorCode::unknown_user});
   } else if (context_.state.get_accounts().has_blocked(user, caller)) {

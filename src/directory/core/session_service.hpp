@@ -48,6 +48,12 @@ class SessionService {
                                    const SessionRow& row);
   proto::Response evaluate_permit(const SessionRow& callee,
                                   const proto::PermitRequest& request) const;
+  /// Returns whether `reader` may learn nothing of `party`, which it names as its call party.
+  bool is_party_hidden(const SessionRow* party, UserId reader,
+                       const proto::PermitRequest& permit) const;
+  /// Returns `party`, or 0 if `reader` must not get the notices of its takeovers.
+  std::uint64_t filter_call_party(std::uint64_t party, UserId reader,
+                                  const proto::PermitRequest& permit) const;
   bool has_blocked(const SessionRow& callee, UserId caller) const;
   Outcome find_location(UserId caller, UserId user) const;
   /// The sample starts with `supernodes`.

@@ -66,6 +66,13 @@ void Attachments::handle_change(TimePoint now, overlay::Change change) {
   } else if (change == session_ending || change == signed_out || change == superseded) {
     // A supernode that has had no notice of the takeover would keep the presence until its timeout.
     end_session(now, change != signed_out);
+  } else if (change == visibility_changed && is_active_) {
+    for (Attachment& entry : entries_) {
+      if (entry.is_confirmed() || entry.request_number != 0) {
+        send_attach(now, entry);
+      }
+    }
+    update_attachments(now);
   } else if (change == route_changed && is_active_) {
     if (entries_.count_entries(&Attachment::is_healthy) == 0) {
       handle_reconnection(now);

@@ -22,7 +22,7 @@ IncomingCall::IncomingCall(CallContext& context, TimePoint now, const call::Invi
                            bool is_new, const ReturnRoute& route)
     : Call(context, now, invite.call_id, invite.caller_name,
            {invite.ticket.claims.user, invite.ticket.claims.epoch}),
-      permits_(context, remote_session),
+      permits_(context, {remote_session, invite.caller_proof}),
       router_(route.supernode.address),
       caller_key_(invite.ephemeral_key),
       is_new_(is_new),

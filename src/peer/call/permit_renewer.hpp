@@ -8,7 +8,7 @@ namespace cedarline::peer {
 /// answer to the one before, because a permit's lifetime runs from its request.
 class PermitRenewer {
  public:
-  PermitRenewer(CallContext& context, const link::SessionId& caller)
+  PermitRenewer(CallContext& context, const overlay::Caller& caller)
       : context_(context), callbacks_(context), caller_(caller) {}
 
   /// Sends the first request at once, and the later ones when they are due.
@@ -37,7 +37,7 @@ class PermitRenewer {
 
   CallContext& context_;
   CallbackScope callbacks_;
-  link::SessionId caller_;
+  overlay::Caller caller_;
   /// From a request to its permit, which includes the directory's commit.
   RttEstimator rtt_;
   TimePoint request_time_ = never;

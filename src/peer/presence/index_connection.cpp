@@ -95,9 +95,13 @@ void IndexConnection::handle_check(TimePoint now, const Address& supernode,
     state_.incomplete_server_count = 0;
   }
   state_.poll_time = now + client_check_interval + check_delay_max;
-  if (state_.publications_in_flight_count == 0 &&
-      (check.published_revision() != state_.version.revision ||
-       state_.server_lease != state_.published_leases.front())) {
+  if (is_hidden()) {
+    if (check.published_revision() != 0 && state_.publications_in_flight_count == 0) {
+      withdraw_record(now, check.published_revision());
+    }
+  } else if (state_.publications_in_flight_count == 0 &&
+             (check.published_revision() != state_.version.revision ||
+              state_.server_lease != state_.published_leases.front())) {
     mark_changed(now, Granularity::leases);
   }
   if (state_.change || was_backlogged) {
@@ -233,6 +237,13 @@ void IndexConnection::leave_server(TimePoint now) {
 }
 
 void IndexConnection::update_record(TimePoint now, const crypto::Ticket& ticket) {
+  if (is_hidden()) {
+    state_.change.reset();
+    state_.change_time = no_deadline;
+    state_.has_unpublished_standby = false;
+    state_.published_leases = {};
+    return;
+  }
   if (state_.server_lease == Lease{}) {
     return;
   }
@@ -250,6 +261,10 @@ void IndexConnection::update_record(TimePoint now, const crypto::Ticket& ticket)
     mark_changed(now, Granularity::leases);
   }
   if (!state_.change) {
+    // The last record has said `offline`, which reaches watchers even if the withdrawal is lost.
+    if (owner_.is_invisible() && state_.publications_in_flight_count == 0) {
+      withdraw_record(now, state_.version.revision);
+    }
     return;
   }
   const bool is_complete =
@@ -267,10 +282,19 @@ void IndexConnection::update_record(TimePoint now, const crypto::Ticket& ticket)
   }
 }
 
+void IndexConnection::withdraw_record(TimePoint now, std::uint32_t revision) {
+  state_.is_withdrawn = true;
+  ++state_.publications_in_flight_count;
+  pb::Request request;
+  request.set_withdrawn_revision(revision);
+  send_request(now, request);
+}
+
 void IndexConnection::publish_record(TimePoint now, const crypto::Ticket& ticket,
                                      const Leases& leases) {
   state_.version = state_.version.to_next(*std::exchange(state_.change, std::nullopt));
   state_.change_time = no_deadline;
+  state_.is_withdrawn = false;
   state_.published_leases = leases;
   state_.has_unpublished_standby = false;
   state_.publication_time = now;
@@ -315,6 +339,7 @@ void IndexConnection::handle_response(TimePoint now, bool is_subscription,
     handle_check(now, Address(state_.server), response->check());
   } else if (is_accepted) {
     --state_.publications_in_flight_count;
+    schedule_send(owner_.is_invisible() ? now : no_deadline);
     state_.failure_count = 0;
   } else if (response && response->is_over_quota() && !is_subscription_suspended()) {
     suspend_subscription(now);

@@ -14,6 +14,8 @@ class IndexConnection {
    public:
     virtual ~Owner() = default;
     virtual bool has_presence_key() const = 0;
+    /// An invisible user has no record, so nothing in the index shows its session.
+    virtual bool is_invisible() const = 0;
     /// Sets every field of `body` but the leases.
     virtual void fill_record_body(const Version& version, RecordBody& body) const = 0;
     virtual std::vector<UserId> list_watched_users() const = 0;
@@ -82,6 +84,8 @@ class IndexConnection {
     /// While set, changes that can wait cause neither a record nor a new subscription.
     bool is_index_backlogged = false;
     bool has_unpublished_standby = false;
+    /// The record of `version` has been withdrawn, or none has been published.
+    bool is_withdrawn = true;
     TimePoint change_time = no_deadline;
     TimePoint publication_time = TimePoint::min();
     TimePoint selection_time;
@@ -104,6 +108,8 @@ class IndexConnection {
   void resume_subscription(TimePoint now);
   /// Publishes a record if the last one is outdated, or schedules that.
   void update_record(TimePoint now, const crypto::Ticket& ticket);
+  bool is_hidden() const { return state_.is_withdrawn && owner_.is_invisible(); }
+  void withdraw_record(TimePoint now, std::uint32_t revision);
   void publish_record(TimePoint now, const crypto::Ticket& ticket, const Leases& leases);
   void send_request(TimePoint now, const pb::Request& request);
   void handle_response(TimePoint now, bool is_subscription,

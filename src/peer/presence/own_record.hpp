@@ -37,6 +37,7 @@ class OwnRecord {
 
   /// Returns the latest that the directory has reported, or nothing before the first.
   const std::optional<OwnAccess>& get_latest_access() const { return latest_access_; }
+  bool is_invisible() const { return adopted_presence_ == Presence::invisible; }
   /// `tags` are those of the lists at `list_version`.
   void fill_record_body(const crypto::Suite& suite, const Version& version,
                         std::uint32_t list_version, ChangeTags tags, RecordBody& body) const;

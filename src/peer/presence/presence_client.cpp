@@ -1,5 +1,7 @@
 #include "peer/presence/presence_client.hpp"
 
+#include <ranges>
+
 #include "link/link_table.hpp"
 
 namespace cedarline::peer {
@@ -16,6 +18,7 @@ PresenceClient::PresenceClient(overlay::Context& context, overlay::DirectoryServ
                                overlay::AttachmentService& attachments)
     : context_(context),
       directory_(directory),
+      attachments_(attachments),
       port_(context.links, link::Channel::presence_client, *this),
       book_(context),
       cache_(context, book_),
@@ -85,6 +88,51 @@ void PresenceClient::handle_presence_changed(TimePoint now) {
   if (book_.set_owner_invisible(chosen_presence_.get_presence() == Presence::invisible)) {
     cache_.schedule_store(now);
   }
+  if (const bool is_invisible = chosen_presence_.get_presence() == Presence::invisible;
+      std::exchange(context_.is_invisible, is_invisible) != is_invisible) {
+    schedule_hint_update(now);
+    context_.broadcast.handle_change(now, overlay::Change::visibility_changed);
+  }
+}
+
+void PresenceClient::schedule_hint_update(TimePoint time) {
+  if (context_.is_invisible) {
+    hint_update_time_ = std::min(hint_update_time_, time);
+  }
+}
+
+void PresenceClient::update_hint(TimePoint now) {
+  hint_update_time_ = no_deadline;
+  const overlay::AddressList& attachments = attachments_.get_attachments();
+  const auto is_in_hint = [&](const Address& address) {
+    return std::ranges::count(hint_, address) > 0;
+  };
+  if (!context_.is_invisible || directory_.get_session() == nullptr || attachments.empty() ||
+      std::ranges::any_of(attachments, is_in_hint)) {
+    return;
+  }
+  directory_.fetch_supernodes(
+      now, attachments, false,
+      [this, attachments](TimePoint time, const Result<overlay::PoolSample>& result) {
+        if (result) {
+          hint_ = attachments;
+        } else {
+          schedule_hint_update(time + result.error().retry_after +
+                               context_.random.draw_duration(reply_deadline, 3 * reply_deadline));
+        }
+      });
+}
+
+bool PresenceClient::is_hidden_from(UserId user) const {
+  if (!context_.is_invisible) {
+    return false;
+  }
+  if (!book_.has_block_list() || book_.is_blocked(user)) {
+    return true;
+  }
+  // Only a mutual contact's key is given out.
+  const auto contact = book_.get_table()->find_contact(user);
+  return !contact || !contact->access.presence_key;
 }
 
 bool PresenceClient::may_be_blocked(UserId user) const {
@@ -105,7 +153,8 @@ std::optional<overlay::OwnerKey> PresenceClient::answer_key_query(TimePoint now,
     }
     return std::nullopt;
   }
-  if (held_version->epoch != watcher.epoch) {
+  // An invisible watcher has no record.
+  if (held_version->epoch > watcher.epoch) {
     return std::nullopt;
   }
   const presence::OwnAccess& own = *own_record_.get_latest_access();
@@ -155,10 +204,15 @@ void PresenceClient::handle_change(TimePoint now, overlay::Change change) {
     synchronizer_.start_session(now, *session);
     synchronizer_.schedule_key_check(now);
     choose_session_presence(now, *session);
+    hint_.clear();
+    std::ranges::copy(session->supernodes | std::views::take(attachments_max),
+                      std::back_inserter(hint_));
     connection_.start_session(now);
     handle_presence_changed(now);
   } else if (change == attachments_changed) {
     connection_.handle_attachments_changed(now);
+    // Changes come in bursts, which then share one request.
+    schedule_hint_update(now + 1s);
   } else if (change == network_changed) {
     synchronizer_.schedule_key_check(now);
   } else if (change == ticket_renewed) {
@@ -187,6 +241,9 @@ void PresenceClient::handle_timeout(TimePoint now) {
       connection_.mark_subscription_changed(now, *call_party_);
     }
   }
+  if (hint_update_time_ <= now) {
+    update_hint(now);
+  }
   synchronizer_.handle_timeout(now);
   if (own_record_.poll_timeout() <= now && own_record_.handle_timeout(now)) {
     connection_.mark_record_changed(now);
@@ -201,7 +258,7 @@ void PresenceClient::handle_timeout(TimePoint now) {
 
 TimePoint PresenceClient::poll_timeout() const {
   TimePoint timeout = std::min({synchronizer_.poll_timeout(), connection_.poll_timeout(),
-                                call_party_time_, cache_.poll_timeout(),
+                                call_party_time_, hint_update_time_, cache_.poll_timeout(),
                                 chosen_presence_.poll_timeout(), own_record_.poll_timeout()});
   for (const auto& lookup : lookups_) {
     timeout = std::min(timeout, lookup->poll_timeout());

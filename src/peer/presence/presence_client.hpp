@@ -37,6 +37,7 @@ class PresenceClient final : public overlay::Component,
   void set_call_party(TimePoint now, std::optional<UserId> user) override;
 
   bool may_be_blocked(UserId user) const override;
+  bool is_hidden_from(UserId user) const override;
   overlay::KeyQuery build_key_query(UserId contact) const override {
     return book_.build_key_query(contact);
   }
@@ -53,6 +54,7 @@ class PresenceClient final : public overlay::Component,
  private:
   void handle_message(TimePoint now, const link::Message& message) override;
   bool has_presence_key() const override;
+  bool is_invisible() const override { return own_record_.is_invisible(); }
   void fill_record_body(const presence::Version& version,
                         presence::RecordBody& body) const override;
   std::vector<UserId> list_watched_users() const override;
@@ -70,10 +72,14 @@ class PresenceClient final : public overlay::Component,
   void set_presence(TimePoint now, CommandId id, Presence presence);
   /// Reconciles the choices of the sign_in command, the device and the account.
   void choose_session_presence(TimePoint now, const overlay::SessionInfo& session);
+  /// An invisible user has no record, so calls and takeover notices need a current location hint.
+  void schedule_hint_update(TimePoint time);
+  void update_hint(TimePoint now);
   void handle_presence_changed(TimePoint now);
 
   overlay::Context& context_;
   overlay::DirectoryService& directory_;
+  overlay::AttachmentService& attachments_;
   link::Port port_;
   presence::ContactBook book_;
   presence::ContactCache cache_;
@@ -83,6 +89,9 @@ class PresenceClient final : public overlay::Component,
   presence::ChosenPresence chosen_presence_;
   /// Of the latest sign_in command, until its session starts.
   std::optional<Presence> initial_presence_;
+  /// As the grant or the latest update_hint left it.
+  overlay::AddressList hint_;
+  TimePoint hint_update_time_ = no_deadline;
   std::optional<UserId> call_party_;
   presence::Version call_party_version_;
   /// When the subscription of call_party_ is due; no_deadline once it has been made.

@@ -68,16 +68,17 @@ class Session final : public overlay::Component,
   bool is_signing_in() const override { return sign_in_.is_in_progress(); }
   Duration draw_request_delay() override;
   void restart_session(TimePoint now) override;
-  void request_permit(TimePoint now, const link::SessionId& caller,
+  void request_permit(TimePoint now, const overlay::Caller& caller,
                       overlay::Callback<overlay::RingPermit> callback) override {
     send_permit_request(now, caller, std::move(callback), {});
   }
-  void request_urgent_permit(TimePoint now, const link::SessionId& caller,
+  void request_urgent_permit(TimePoint now, const overlay::Caller& caller,
                              overlay::Callback<overlay::RingPermit> callback) override {
     send_permit_request(now, caller, std::move(callback), answer_schedule);
   }
   void store_presence(TimePoint now, Presence presence) override;
   void replace_presence_key(TimePoint now, overlay::Callback<> callback) override;
+  std::uint64_t compute_caller_proof(UserId callee) const override;
   void fetch_location_hint(TimePoint now, UserId user,
                            overlay::Callback<overlay::Location> callback) override;
   void fetch_supernodes(TimePoint now, const overlay::AddressList& attachments, bool needs_partners,
@@ -144,7 +145,7 @@ class Session final : public overlay::Component,
   }
   void send_request(TimePoint now, directory::proto::SessionRequest request, TimePoint deadline,
                     DirectoryResponseCallback callback, RequestPaths paths);
-  void send_permit_request(TimePoint now, const link::SessionId& caller,
+  void send_permit_request(TimePoint now, const overlay::Caller& caller,
                            overlay::Callback<overlay::RingPermit> callback,
                            TransmissionSchedule schedule);
   Result<directory::proto::Response> interpret_answer(TimePoint now, std::uint64_t session_id,
@@ -159,6 +160,8 @@ class Session final : public overlay::Component,
   RequestQueue queue_;
   /// Null until its first use.
   std::unique_ptr<AccountCommands> account_commands_;
+  /// Of the latest granted permit.
+  overlay::Caller permitted_caller_{{}};
   /// Few inputs read it, so it is outside the cache lines that Peer::prefetch_state loads.
   std::unique_ptr<ActiveSession> active_;
   /// Null while the secrets are of the current key generation.

@@ -5,6 +5,7 @@
 #include "crypto/user_name.hpp"
 #include "peer/session/errors.hpp"
 #include "peer/session/session.hpp"
+#include "protocol/directory/caller_proof.hpp"
 #include "protocol/directory/session_request.hpp"
 #include "wire/protobuf.hpp"
 
@@ -74,6 +75,14 @@ overlay::ContactAccess convert_access(UserId user, const proto::Access& access,
     converted.presence_key = convert_presence_key(access);
   }
   return converted;
+}
+
+proto::PermitRequest build_permit_request(const overlay::Caller& caller) {
+  proto::PermitRequest request;
+  request.set_caller(to_underlying(caller.user));
+  request.set_caller_epoch(to_underlying(caller.epoch));
+  request.set_caller_proof(caller.proof);
+  return request;
 }
 
 const proto::Access& get_first_contact(const proto::Response& response) {
@@ -223,16 +232,16 @@ Result<proto::Response> Session::interpret_answer(TimePoint now, std::uint64_t s
   return std::move(*response);
 }
 
-void Session::send_permit_request(TimePoint now, const link::SessionId& caller,
+void Session::send_permit_request(TimePoint now, const overlay::Caller& caller,
                                   overlay::Callback<overlay::RingPermit> callback,
                                   TransmissionSchedule schedule) {
   proto::SessionRequest request;
-  request.mutable_get_permit()->set_caller(to_underlying(caller.user));
-  request.mutable_get_permit()->set_caller_epoch(to_underlying(caller.epoch));
+  *request.mutable_get_permit() = build_permit_request(caller);
   const auto convert = [this, caller, expiry = now + permit_lifetime](
                            TimePoint now,
                            const proto::Response& response) -> Result<overlay::RingPermit> {
     if (response.verdict() == proto::GRANTED) {
+      permitted_caller_ = caller;
       return overlay::RingPermit{expiry, Duration(response.log_time_ns())};
     }
     if (response.verdict() == proto::CALLER_BLOCKED) {
@@ -252,6 +261,9 @@ void Session::validate_session(TimePoint now, std::optional<UserId> call_party, 
                                overlay::Callback<> callback) {
   proto::SessionRequest request;
   request.set_validate_session(to_underlying(call_party.value_or(UserId{})));
+  if (call_party == permitted_caller_.user) {
+    *request.mutable_party_permit() = build_permit_request(permitted_caller_);
+  }
   const auto convert = [this, call_party](TimePoint now, const proto::Response& response) {
     if (call_party) {
       context_.broadcast.handle_session_seen(now, convert_session(*call_party, response));
@@ -318,6 +330,10 @@ void Session::send_unstored_presence(TimePoint now) {
                    }
                  });
                });
+}
+
+std::uint64_t Session::compute_caller_proof(UserId callee) const {
+  return directory::compute_caller_proof(active_->credential.id, callee);
 }
 
 void Session::fetch_location_hint(TimePoint now, UserId user,

@@ -39,6 +39,8 @@ struct Invite {
   /// The sender's typical round trip to a supernode, here and in the reply.
   Duration rtt{};
   absl::InlinedVector<Address, attachments_max> attachments;
+  /// See directory::compute_caller_proof.
+  std::uint64_t caller_proof = 0;
 };
 
 /// One transmission of an invite, and the payload of its signal.

@@ -134,6 +134,12 @@ std::optional<pb::Response> ClientService::handle_request(TimePoint now,
         return handle_publication(now, client, session, as_byte_view(request.publication()));
       }
       break;
+    case pb::Request::kWithdrawnRevision:
+      if (const Version version = publications_.get_version(session.user);
+          version.is_live() && version == Version{session.epoch, request.withdrawn_revision()}) {
+        publications_.withdraw_record(session, now);
+      }
+      return pb::Response{};
     case pb::Request::kSubscribe:
       // A late copy would displace the current stream until the client's next poll.
       client.newest_stream =

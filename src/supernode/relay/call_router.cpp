@@ -64,15 +64,17 @@ void CallRouter::handle_signal(TimePoint now, const Origin& origin, ByteView dat
   if (context_.drops_forwarded_traffic) {
     return;
   }
-  if (const overlay::AttachedClient* client = host_.find_client(signal->user)) {
-    route_signal(now, origin, *signal, *client, std::nullopt);
-    return;
-  }
-  if (signal->payload.size() >= call::notice_size) {
-    hold_signal(now, origin, signal->user, datagram);
-  }
-  if (try_consume_uplink(now, not_attached_limiter_, not_attached_uplink_share, 0)) {
+  const overlay::AttachedClient* client = host_.find_client(signal->user);
+  // An invisible client gets the signal, and replies only to its contacts. The notice goes first,
+  // so that its delay is that for an absent user.
+  if ((client == nullptr || client->is_invisible) &&
+      try_consume_uplink(now, not_attached_limiter_, not_attached_uplink_share, 0)) {
     send_notice(now, origin, call::MediaType::not_attached, signal->token);
+  }
+  if (client != nullptr) {
+    route_signal(now, origin, *signal, *client, std::nullopt);
+  } else if (signal->payload.size() >= call::notice_size) {
+    hold_signal(now, origin, signal->user, datagram);
   }
 }
 
@@ -105,12 +107,19 @@ void CallRouter::route_signal(TimePoint now, const Origin& origin,
                               const call::RelayDatagram& signal,
                               const overlay::AttachedClient& client,
                               std::optional<Duration> hold_duration) {
-  if (!admit_signal(now, origin, signal)) {
+  const bool is_validated =
+      origin.is_forwarded() || validator_.is_cookie_valid(now, origin.endpoint, signal.cookie);
+  if (!admit_signal(now, origin, signal, is_validated)) {
+    // The not_attached notice has a cookie too.
+    if (!is_validated && !client.is_invisible) {
+      send_notice(now, origin, call::MediaType::challenge, signal.token);
+    }
     return;
   }
-  // The source may be forged, and a held signal has already drawn a not_attached notice.
+  // The source may be forged, so a notice that it has drawn counts against the reply.
+  const bool has_notice = hold_duration || (client.is_invisible && !is_validated);
   const std::size_t reply_size_max =
-      signal.payload.size() - (hold_duration ? call::notice_size : 0);
+      signal.payload.size() - std::min(signal.payload.size(), has_notice ? call::notice_size : 0);
   call::RoutedSignal routed;
   routed.set_return_id(add_return_route(
       now, {origin, signal.token, signal.user, reply_size_max, now + return_route_lifetime}));
@@ -134,25 +143,21 @@ RateLimiter& CallRouter::get_limiter(LimiterTable& table, UserId user, std::uint
 }
 
 bool CallRouter::admit_signal(TimePoint now, const Origin& origin,
-                              const call::RelayDatagram& signal) {
+                              const call::RelayDatagram& signal, bool is_validated) {
   const auto try_consume = [&](LimiterTable& table, std::uint64_t key, const Rate& rate) {
     return get_limiter(table, signal.user, key).try_consume(now, rate);
   };
   const std::size_t size = signal.payload.size();
   const Endpoint& source = origin.endpoint;
-  if (origin.is_forwarded() || validator_.is_cookie_valid(now, source, signal.cookie)) {
+  if (is_validated) {
     return try_consume(endpoint_limiters_, source.to_integer() ^ to_underlying(origin.sender),
                        endpoint_rate) &&
            try_consume(ip_limiters_, source.address.ip, ip_rate) &&
            try_consume(user_limiters_, 0, user_rate) &&
            try_consume_uplink(now, validated_limiter_, validated_uplink_share, size);
   }
-  if (try_consume(unvalidated_user_limiters_, 0, unvalidated_user_rate) &&
-      try_consume_uplink(now, unvalidated_limiter_, unvalidated_uplink_share, size)) {
-    return true;
-  }
-  send_notice(now, origin, call::MediaType::challenge, signal.token);
-  return false;
+  return try_consume(unvalidated_user_limiters_, 0, unvalidated_user_rate) &&
+         try_consume_uplink(now, unvalidated_limiter_, unvalidated_uplink_share, size);
 }
 
 std::uint64_t CallRouter::add_return_route(TimePoint now, const ReturnRoute& route) {

@@ -68,14 +68,16 @@ class CallRouter final : public overlay::SupernodeComponent, private link::Handl
   bool admit_forwarding(TimePoint now, UserId user, std::size_t size, double cost);
   void handle_signal(TimePoint now, const Origin& origin, ByteView datagram);
   void hold_signal(TimePoint now, const Origin& origin, UserId user, ByteView datagram);
-  /// `hold_duration` is set for a signal that was held.
+  /// `hold_duration` is set for a signal that was held. That, or one for an invisible client, has
+  /// drawn a not_attached notice.
   void route_signal(TimePoint now, const Origin& origin, const call::RelayDatagram& signal,
                     const overlay::AttachedClient& client, std::optional<Duration> hold_duration);
   void send_notice(TimePoint now, const Origin& origin, call::MediaType type, call::Token token,
                    ByteView payload = {});
   bool try_consume_uplink(TimePoint now, RateLimiter& limiter, double share,
                           std::size_t payload_size) const;
-  bool admit_signal(TimePoint now, const Origin& origin, const call::RelayDatagram& signal);
+  bool admit_signal(TimePoint now, const Origin& origin, const call::RelayDatagram& signal,
+                    bool is_validated);
   RateLimiter& get_limiter(LimiterTable& table, UserId user, std::uint64_t key) const;
   std::uint64_t add_return_route(TimePoint now, const ReturnRoute& route);
 

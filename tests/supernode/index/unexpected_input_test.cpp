@@ -44,14 +44,15 @@ TEST_F(UnexpectedInputTest, ResponseToManyStaleUpdatesFitsADatagram) {
 }
 
 // journal/bug-M13.md
-TEST_F(UnexpectedInputTest, ExpectedFailureLookupOfABlockedAccountMissesAnInvisibleUser) {
+TEST_F(UnexpectedInputTest, LookupOfABlockedAccountMissesAnInvisibleUser) {
   add_supernodes(1);
   accounts["ann"].blocked_users.insert("eve");
   PresenceDevice& ann = add_device("ann");
   ann.run_command({.kind = CommandKind::set_presence, .presence = Presence::invisible});
   PresenceDevice& eve = add_device("eve");
   network.run_for(20s);
-  EXPECT_TRUE(eve.find_user("ann").value().supernodes.empty());
+  const auto location = eve.find_user("ann");
+  EXPECT_TRUE(!location || location->supernodes.empty());
 }
 
 /// A mirror of which one client watches `user`.
