@@ -8,7 +8,7 @@ namespace cedarline::directory {
 namespace {
 
 /// The values of KeyPrefix under which a replica keeps its own soft state.
-constexpr std::string_view local_key_prefixes = "cp";
+constexpr std::string_view local_key_prefixes = "cpu";
 
 }  // namespace
 

@@ -26,6 +26,8 @@ enum class DatagramType : std::uint8_t {
   history_demand,   ///< The request names a history that the replica has not verified.
   history_request,  ///< Offers the sender's signed history, and asks for the replica's.
   history_reply,
+  directive,  ///< From a replica to a witness.
+  witness_report,
   /// Has no header, and is never sent as a type: see write_version_notice.
   version_notice,
 };

@@ -1,0 +1,106 @@
+#include "protocol/directory/directive.hpp"
+
+#include <algorithm>
+
+#include "protocol/directory/datagram_type.hpp"
+#include "wire/protobuf.hpp"
+
+namespace cedarline::directory {
+namespace {
+
+constexpr std::string_view directive_label = "cedarline directive";
+constexpr std::string_view report_label = "cedarline witness report";
+constexpr std::size_t body_offset = wire::header_size + sizeof(crypto::Signature);
+
+wire::Writer encode_signed_content(std::string_view label, const crypto::PublicKey& member_key,
+                                   ByteView body) {
+  wire::Writer content;
+  content.write_bytes(as_byte_view(label)).write(member_key).write_bytes(body);
+  return content;
+}
+
+wire::Writer encode_signed_datagram(const crypto::Suite& suite, const crypto::SigningKeyPair& keys,
+                                    DatagramType type, std::string_view label,
+                                    const crypto::PublicKey& member_key,
+                                    const google::protobuf::MessageLite& message) {
+  wire::Writer body;
+  wire::write_message(body, message);
+  const wire::Writer content = encode_signed_content(label, member_key, body.get_view());
+  wire::Writer datagram;
+  wire::write_header(datagram, wire::Family::directory, type);
+  datagram.write(suite.sign_message(keys, content.get_view())).write_bytes(body.get_view());
+  return datagram;
+}
+
+bool has_signature(const crypto::Suite& suite, const crypto::PublicKey& signer_key,
+                   std::string_view label, const crypto::PublicKey& member_key, ByteView datagram) {
+  return suite.verify_signature(
+      signer_key,
+      encode_signed_content(label, member_key, datagram.subspan(body_offset)).get_view(),
+      wire::Reader(datagram.subspan(wire::header_size)).read<crypto::Signature>());
+}
+
+bool has_signed_type(ByteView datagram, DatagramType type) {
+  return has_type(datagram, type) && datagram.size() >= body_offset;
+}
+
+bool are_floors_valid(const proto::Directive& directive, const proto::Floors& floors,
+                      std::size_t count_max) {
+  return floors.users_size() == floors.login_epochs_size() &&
+         std::cmp_less_equal(floors.users_size(), count_max) &&
+         std::ranges::all_of(floors.users(), [&](std::uint64_t user) {
+           return user >= directive.first_user() && user <= directive.last_user();
+         });
+}
+
+}  // namespace
+
+wire::Writer encode_directive(const crypto::Suite& suite, const crypto::SigningKeyPair& ticket_keys,
+                              const crypto::PublicKey& member_key,
+                              const proto::Directive& directive) {
+  return encode_signed_datagram(suite, ticket_keys, DatagramType::directive, directive_label,
+                                member_key, directive);
+}
+
+std::optional<proto::Directive> verify_directive(const crypto::Suite& suite,
+                                                 std::span<const crypto::PublicKey> ticket_keys,
+                                                 const crypto::PublicKey& member_key,
+                                                 ByteView datagram) {
+  if (!has_signed_type(datagram, DatagramType::directive) ||
+      std::ranges::none_of(ticket_keys, [&](const crypto::PublicKey& key) {
+        return has_signature(suite, key, directive_label, member_key, datagram);
+      })) {
+    return std::nullopt;
+  }
+  auto directive = wire::parse_message<proto::Directive>(datagram.subspan(body_offset));
+  if (directive &&
+      !(directive->first_user() <= directive->last_user() &&
+        are_floors_valid(*directive, directive->fences(), directive_fences_max) &&
+        are_floors_valid(*directive, directive->page().floors(), directive_floors_max) &&
+        are_floors_valid(*directive, directive->update().floors(), directive_floors_max))) {
+    directive.reset();
+  }
+  return directive;
+}
+
+wire::Writer encode_witness_report(const crypto::Suite& suite,
+                                   const crypto::SigningKeyPair& member_keys,
+                                   const proto::WitnessReport& report) {
+  return encode_signed_datagram(suite, member_keys, DatagramType::witness_report, report_label,
+                                member_keys.public_key, report);
+}
+
+std::optional<proto::WitnessReport> parse_witness_report(ByteView datagram) {
+  if (!has_signed_type(datagram, DatagramType::witness_report)) {
+    return std::nullopt;
+  }
+  return wire::parse_message<proto::WitnessReport>(datagram.subspan(body_offset));
+}
+
+bool is_witness_report_signed(const crypto::Suite& suite, const crypto::PublicKey& member_key,
+                              ByteView datagram) {
+  return has_signed_type(datagram, DatagramType::witness_report) &&
+         has_signature(suite, member_key, report_label, member_key, datagram);
+}
+
+}  // namespace cedarline::directory
