@@ -413,9 +413,16 @@ void Session::replace_presence_key(TimePoint now, overlay::Callback<> callback) 
 void Session::change_list(TimePoint now, CommandKind kind, const std::string& user_name,
                           overlay::Callback<overlay::ListChangeResult> callback) {
   if (user_name == get_user_name()) {
-    timers_.schedule_failure(
-        now, std::move(callback),
-        make_error(ErrorCode::invalid_argument, "user must not be the signed-in user"));
+    // The refusal keeps its position in the queue, because an earlier command may end the session.
+    const auto refuse_change = [this](TimePoint now) {
+      timers_.schedule_failure(
+          now, DirectoryResponseCallback(std::bind_front(&RequestQueue::complete_request, &queue_)),
+          make_error(ErrorCode::invalid_argument, "user must not be the signed-in user"));
+    };
+    queue_.add_task(now, refuse_change, context_.get_command_deadline(now),
+                    [callback = std::move(callback)](TimePoint now, const auto& result) {
+                      callback(now, tl::unexpected(result.error()));
+                    });
     return;
   }
   proto::SessionRequest request;
