@@ -150,6 +150,11 @@ bool LogClock::is_log_current(TimePoint now) const {
   return last_own_batch_time_ && get_time(now) - last_batch_time_ < current_batch_age_max;
 }
 
+bool LogClock::is_exact_clock_needed() const {
+  const std::scoped_lock lock(mutex_);
+  return !is_exact_ || last_header_.clock_status != ClockStatus::exact;
+}
+
 std::optional<LogDate> LogClock::find_exact_date(TimePoint now) const {
   const std::scoped_lock lock(mutex_);
   return is_exact_ ? std::optional(LogDate{era_, get_time(now)}) : std::nullopt;

@@ -46,6 +46,8 @@ class LogClock {
   std::optional<Duration> find_missed_time(ClockEra era) const;
   /// Returns false while the applied batches are old, or may be.
   bool is_log_current(TimePoint now) const;
+  /// Returns whether some replica waits for further batches to get an exact clock.
+  bool is_exact_clock_needed() const;
   /// A function of the log alone.
   ClockEra get_era() const { return era_; }
 

@@ -34,6 +34,8 @@ constexpr Duration saturated_batch_interval = 60ms;
 static_assert(saturated_batch_interval < batch_open_duration_max);
 /// For each entry, so that tick_delay_ is a minimum over about the last 50.
 constexpr Duration tick_delay_increment = 20us;
+/// Password sign-ins wait while a replica has no exact clock, and only batches end that wait.
+constexpr Duration clock_search_heartbeat_interval = heartbeat_interval / 5;
 /// By then the client has retransmitted, or has passed its deadline.
 constexpr Duration batch_lifetime = 3s;
 
@@ -133,6 +135,7 @@ RequestsByFrontEnd Proposer::complete_entry(TimePoint now, std::span<const Batch
   }
   const auto header = std::ranges::find(headers, proposer_id_, &BatchHeader::proposer_id);
   if (header == headers.end()) {
+    publish_state();
     return {};
   }
   const auto batch = std::ranges::find(in_flight_, header->sequence,
@@ -226,7 +229,10 @@ std::vector<Proposer::DueEntry> Proposer::collect_due_entries(TimePoint now, boo
 
 TimePoint Proposer::get_next_append_time() const {
   if (waiting_.empty()) {
-    return in_flight_.empty() ? last_append_time_ + heartbeat_interval : no_deadline;
+    const Duration interval = state_.get_clock().is_exact_clock_needed()
+                                  ? clock_search_heartbeat_interval
+                                  : heartbeat_interval;
+    return in_flight_.empty() ? last_append_time_ + interval : no_deadline;
   }
   if (in_flight_.size() >= get_window_size()) {
     // Batches that waited for the window of a slow log would all expire before they commit.
