@@ -31,9 +31,11 @@ enum class Change : std::uint8_t {
   ticket_renewed,       ///< The session has a new ticket, with the same claims.
   route_changed,        ///< The machine's routes, or the IP of a replica's host name, have changed.
   session_replacing,    ///< This device replaces its own session. signed_out follows.
+  session_confirmed,    ///< A restored session has its first Confirmation, and reports `signed_in`.
+  session_resumed,      ///< The directory has granted a restored session, which continues.
 };
 
-/// A session whose existence the directory has stated.
+/// A session whose existence the directory, or the holder of a certificate, has stated.
 struct SeenSession : link::SessionId {
   SeenSession(UserId user, Epoch epoch, crypto::LoginTag login_tag = {})
       : link::SessionId{user, epoch}, login_tag(login_tag) {}

@@ -26,6 +26,7 @@ enum class StateKey : std::uint8_t {
   presence,
   supernode_cache,
   uptime_history,
+  installation,
   network
 };
 inline constexpr std::size_t state_key_count = to_underlying(StateKey::network) + 1;
@@ -37,6 +38,14 @@ class EncodableRecord {
   virtual Bytes encode_record() const = 0;
 };
 
+/// Hashes that tell a state directory from its copies.
+struct StateIdentity {
+  /// Of the machine and the path.
+  std::uint64_t location = 0;
+  /// Of the machine and the directory's inode, which a copy into the same path changes too.
+  std::uint64_t instance = 0;
+};
+
 /// The peer's state directory. An empty record equals an absent one. It needs no free space.
 class StateStore {
  public:
@@ -45,6 +54,8 @@ class StateStore {
 
   virtual ~StateStore() = default;
   virtual std::optional<Bytes> load_record(StateKey key) = 0;
+  /// The default is for a store that cannot be copied.
+  virtual StateIdentity get_identity() const { return {}; }
 
   /// Replaces the record atomically, and returns false if it could not. StateKey::session and
   /// presence are durable on return; a power loss may leave an older version of the others.

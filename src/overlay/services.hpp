@@ -48,19 +48,31 @@ struct PoolSample {
 /// In a larger pool, which one sample cannot list, peers have partners for the reachability test.
 inline constexpr std::uint32_t untested_pool_size_max = 8;
 
+/// Who has stated, since this process started, that its session is current.
+enum class Confirmation : std::uint8_t {
+  /// Nobody: the session is restored from the stored certificate. It attaches, serves, dials and
+  /// rings, because each ring needs a permit. It has not reported `signed_in`, and has no presence.
+  none,
+  witnesses,
+  directory,  ///< It has granted the sign-in or the resume.
+};
+
 struct SessionInfo {
   std::string user_name;
   crypto::Ticket ticket;
-  /// Handed out at sign-in, and kept only until Change::signed_in has been broadcast. The first
-  /// attachments_max are the location hint.
+  /// Handed out with the grant, and kept only until Change::signed_in or session_resumed has been
+  /// broadcast. The first attachments_max are the location hint. A restored session has none.
   std::vector<Address> supernodes;
-  /// At sign-in. It advances with every change to the user's contact or block list.
+  /// At the grant; 0 before it. It advances with every change to the user's contact or block list.
   std::uint32_t list_version = 0;
   /// The account's at sign-in; `offline` until the first choice.
   Presence chosen_presence = Presence::offline;
   bool is_resumed = false;
   /// Of the session that stored chosen_presence. See SignInGrant::presence_epoch.
   Epoch presence_epoch{};
+  Confirmation confirmation = Confirmation::directory;
+  /// ContactAccess::epoch_floor at the grant.
+  std::uint32_t epoch_floor = 0;
 };
 
 struct RoleReport {
@@ -147,15 +159,17 @@ struct RingPermit {
 
 /// The directory, as the signed-in session sees it. Requests are retransmitted and fail over
 /// between replicas; without a session they fail with not_signed_in. List reads and permits are
-/// linearizable.
+/// linearizable. Before the grant of a restored session, the requests that calls and the pool need
+/// are served without a sign-in slot, and the others wait for the grant until their deadlines.
 class DirectoryService {
  public:
   virtual ~DirectoryService() = default;
 
-  /// Returns null unless signed in.
+  /// Returns null without a session. See SessionInfo::confirmation.
   virtual const SessionInfo* get_session() const = 0;
 
-  /// Returns whether a sign-in or resume is in progress or waiting for its retry.
+  /// Returns whether a sign-in or resume is in progress or waiting for its retry. There may be a
+  /// session meanwhile.
   virtual bool is_signing_in() const = 0;
 
   /// For a request that every client makes after one event: a random delay that spreads them in

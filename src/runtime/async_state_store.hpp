@@ -23,6 +23,7 @@ class AsyncStateStore final : public overlay::StateStore {
   std::optional<Bytes> load_record(overlay::StateKey key) override {
     return files_->load_record(key);
   }
+  overlay::StateIdentity get_identity() const override { return files_->get_identity(); }
   bool store_record(overlay::StateKey key, ByteView record) override {
     return files_->store_record(key, record);
   }

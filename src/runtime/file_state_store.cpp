@@ -6,14 +6,16 @@
 
 #include "base/constants.hpp"
 #include "runtime/clock.hpp"
+#include "runtime/state_identity.hpp"
 
 namespace cedarline::runtime {
 namespace {
 
 using overlay::StateKey;
 
-constexpr auto file_names = std::to_array<std::string_view>(
-    {"session", "contacts", "presence", "supernode-cache", "uptime-history", "network"});
+constexpr auto file_names =
+    std::to_array<std::string_view>({"session", "contacts", "presence", "supernode-cache",
+                                     "uptime-history", "installation", "network"});
 static_assert(file_names.size() == overlay::state_key_count);
 
 /// A file is the record, which starts with its own format version, and then the record's digest.
@@ -35,8 +37,8 @@ bool is_essential(StateKey key) { return key == StateKey::session || key == Stat
 
 /// The essential records come first, so that a stream of other writes does not delay them.
 constexpr std::array<StateKey, overlay::state_key_count> write_order{
-    StateKey::session,         StateKey::presence,       StateKey::contacts,
-    StateKey::supernode_cache, StateKey::uptime_history, StateKey::network};
+    StateKey::session,        StateKey::presence,     StateKey::contacts, StateKey::supernode_cache,
+    StateKey::uptime_history, StateKey::installation, StateKey::network};
 
 /// Runs `operation` without `lock`, and returns whether it succeeded.
 bool try_unlocked(std::unique_lock<std::mutex>& lock, const auto& operation) {
@@ -56,6 +58,7 @@ FileStateStore::FileStateStore(const std::filesystem::path& directory, WarningCa
                                std::function<void()> on_progress)
     : directory_(std::filesystem::absolute(directory)),
       lock_(directory),
+      identity_(read_state_identity(directory)),
       on_warning_(std::move(on_warning)),
       on_progress_(std::move(on_progress)),
       writer_([this](const std::stop_token& stop_token) { write_pending_records(stop_token); }) {}

@@ -32,6 +32,7 @@ class FileStateStore final : public overlay::StateStore {
   /// cache. A corrupt or unreadable presence is returned as an invalid record, because an absent
   /// one means `online`. Throws std::system_error if the session or the network cannot be read.
   std::optional<Bytes> load_record(overlay::StateKey key) override;
+  overlay::StateIdentity get_identity() const override { return identity_; }
 
   /// Blocks for a session or presence record, for at most command_timeout. For a cache, returns at
   /// once, with the result of its previous write.
@@ -77,6 +78,7 @@ class FileStateStore final : public overlay::StateStore {
 
   std::filesystem::path directory_;
   DirectoryLock lock_;
+  overlay::StateIdentity identity_;
   WarningCallback on_warning_;
   std::function<void()> on_progress_;
   /// What the presence's temporary file holds durably. Only the writer uses it.
