@@ -1,10 +1,15 @@
 #include "harness/workload/memory_state_store.hpp"
 
 #include <numeric>
-
-#include "base/check.hpp"
+#include <utility>
 
 namespace cedarline::harness {
+namespace {
+
+/// Replacing a small record copies all small ones.
+constexpr std::size_t small_record_size_max = 8192;
+
+}  // namespace
 
 using overlay::StateKey;
 
@@ -19,6 +24,9 @@ std::optional<Bytes> MemoryStateStore::load_record(StateKey key) {
   if (!is_stored_[to_underlying(key)]) {
     return std::nullopt;
   }
+  if (const auto entry = large_records_->find(key); entry != large_records_->end()) {
+    return entry->second;
+  }
   return to_bytes(ByteView(records_).subspan(get_offset(key), sizes_[to_underlying(key)]));
 }
 
@@ -26,7 +34,11 @@ bool MemoryStateStore::store_record(StateKey key, ByteView record) {
   if (key == StateKey::contacts) {
     contacts_.reset();
   }
-  CEDARLINE_CHECK(record.size() <= UINT16_MAX);
+  if (record.size() > small_record_size_max) {
+    large_records_.get_mutable()[key] = to_bytes(std::exchange(record, {}));
+  } else if (large_records_->contains(key)) {
+    large_records_.get_mutable().erase(key);
+  }
   const ByteView prefix = ByteView(records_).first(get_offset(key));
   const ByteView suffix = ByteView(records_).subspan(prefix.size() + sizes_[to_underlying(key)]);
   Bytes records;

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <array>
+#include <map>
 
+#include "base/lazy.hpp"
 #include "overlay/environment.hpp"
 
 namespace cedarline::harness {
@@ -18,9 +20,10 @@ class MemoryStateStore final : public overlay::StateStore {
   std::size_t get_offset(overlay::StateKey key) const;
 
   std::shared_ptr<const overlay::EncodableRecord> contacts_;
-  /// The other records, in order of key. They are small, so they share one allocation.
+  /// The other small records, in order of key. They share one allocation.
   Bytes records_;
   std::array<std::uint16_t, overlay::state_key_count> sizes_{};
+  Lazy<std::map<overlay::StateKey, Bytes>> large_records_;
   std::array<bool, overlay::state_key_count> is_stored_{};
 };
 
