@@ -5,6 +5,7 @@
 #include "harness/checker/metrics/call_setup.hpp"
 #include "harness/checker/metrics/network_traffic.hpp"
 #include "harness/checker/metrics/recovery_time.hpp"
+#include "harness/checker/metrics/takeover_wait.hpp"
 #include "harness/checker/metrics/time_to_callable.hpp"
 #include "harness/checker/promises/call_continuity.hpp"
 #include "harness/checker/promises/durability.hpp"
@@ -40,7 +41,8 @@ struct Checker::Analyzers {
         std::tie(durability, sign_in_deadline, single_session, takeover_deadline, no_stale_ring,
                  call_continuity, storm_recovery, presence_lag, call_occupancy, call_setup,
                  audio_quality, time_to_callable, orphan_recovery, supernode_pool, directory_load,
-                 recovery_time, network_traffic, client_counts, clock_agreement, verdict_rules));
+                 recovery_time, takeover_wait, network_traffic, client_counts, clock_agreement,
+                 verdict_rules));
   }
 
   void advance_time(Duration time) {
@@ -106,6 +108,7 @@ struct Checker::Analyzers {
   SupernodePool supernode_pool{state};
   DirectoryLoad directory_load{state};
   RecoveryTime recovery_time{state, supernode_pool, directory_load};
+  TakeoverWait takeover_wait{state};
   NetworkTraffic network_traffic{state};
   ClientCounts client_counts{state};
   ClockAgreement clock_agreement{state};

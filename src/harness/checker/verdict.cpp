@@ -43,10 +43,8 @@ bool is_within_storm_scope(const Scenario& scenario, const ScenarioEvent& event,
   if (const auto* restart = std::get_if<RestartEvent>(&event.action)) {
     return restart->victims.fraction <= storm_fraction_max;
   }
-  if (const auto* fault = std::get_if<DirectoryFaultEvent>(&event.action)) {
-    return fault->target != DirectoryTarget::all;
-  }
-  return std::holds_alternative<CrossTrafficEvent>(event.action) ||
+  return std::holds_alternative<DirectoryFaultEvent>(event.action) ||
+         std::holds_alternative<CrossTrafficEvent>(event.action) ||
          std::holds_alternative<CallSurgeEvent>(event.action) ||
          std::holds_alternative<ClockJumpEvent>(event.action);
 }
@@ -187,8 +185,11 @@ std::string VerdictRules::find_not_judged_reason(std::string_view promise_id) co
                          to_seconds(event.at));
     }
   }
-  return state_.has_lost_host() ? "a host's history is missing or ends early"
-                                : faulted_majority_reason_;
+  if (state_.has_lost_host()) {
+    return "a host's history is missing or ends early";
+  }
+  // Calls and presence do not need the directory, but a client that has lost its state does.
+  return promise_id == "storm_recovery" ? faulted_majority_reason_ : faulty_disk_majority_reason_;
 }
 
 void VerdictRules::add_invalid_reasons(std::vector<std::string>& reasons) const {

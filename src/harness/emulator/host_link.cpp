@@ -56,9 +56,23 @@ bool HostLink::is_replica(const Address& address) const {
   return std::ranges::find(environment_.replicas, address) != environment_.replicas.end();
 }
 
+bool HostLink::is_across_split(const Address& remote) const {
+  if (!impairment_->is_isolated && impairment_->unreachable_replica_mask == 0) {
+    return false;
+  }
+  const std::vector<Address>& replicas = environment_.replicas;
+  if (const auto replica = std::ranges::find(replicas, remote); replica != replicas.end()) {
+    return ((impairment_->unreachable_replica_mask >> (replica - replicas.begin())) & 1) != 0;
+  }
+  const std::uint32_t region_count = environment_.region_count;
+  return impairment_->is_isolated &&
+         (remote.ip >> 16) % region_count != (public_ip_ >> 16) % region_count;
+}
+
 bool HostLink::is_partitioned(Impairment::Partition partition, const Address& remote) const {
   return partition == Impairment::Partition::from_all ||
-         (partition == Impairment::Partition::from_directory && is_replica(remote));
+         (partition == Impairment::Partition::from_directory && is_replica(remote)) ||
+         is_across_split(remote);
 }
 
 PathParameters HostLink::get_path_parameters(const Address& remote) const {

@@ -40,6 +40,8 @@ struct LinkEnvironment {
   std::uint64_t seed = 0;
   /// Replicas run without an emulator, so a host applies both directions of its path to them.
   std::vector<Address> replicas;
+  /// Two hosts share a region if the numbers of their /16 networks are equal modulo this count.
+  std::uint32_t region_count = 1;
   /// How long the fabric itself takes to deliver a replica's packet.
   Duration fabric_delay{};
 };
@@ -112,6 +114,7 @@ class HostLink {
   };
 
   bool is_replica(const Address& address) const;
+  bool is_across_split(const Address& remote) const;
   bool is_partitioned(Impairment::Partition partition, const Address& remote) const;
   PathParameters get_path_parameters(const Address& remote) const;
   Duration get_extra_delay() const { return access_delay_ + impairment_->extra_delay; }

@@ -75,6 +75,10 @@ struct Impairment {
 
   Partition outbound_partition = Partition::none;
   Partition inbound_partition = Partition::none;
+  /// The host exchanges no packet with the hosts of other regions.
+  bool is_isolated = false;
+  /// One bit for each replica on the other side of a split.
+  std::uint16_t unreachable_replica_mask = 0;
   /// Both apply to what the host sends and to what it receives.
   double extra_loss = 0;
   Duration extra_delay{};

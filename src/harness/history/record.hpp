@@ -147,8 +147,11 @@ struct FreezeChanged {
 /// The network faults now in force on the machine. They persist across its restarts.
 struct ImpairmentChanged {
   bool is_cut_off = false;  ///< Partitioned from all, in one direction or both.
+  /// Also on a side of a split that holds no majority of the replicas.
   bool is_cut_off_from_directory = false;
   bool is_degraded = false;
+  /// Its region, while a split confines it to that.
+  std::optional<std::uint8_t> island;
   /// For diagnosis only. Each is absent if it is 0.
   std::optional<std::uint32_t> extra_delay_ms;
   std::optional<std::uint32_t> cross_traffic_permille;

@@ -98,6 +98,7 @@ inline constexpr auto schema<ImpairmentChanged> =
     Schema("impairment_changed", Field("is_cut_off", &ImpairmentChanged::is_cut_off),
            Field("is_cut_off_from_directory", &ImpairmentChanged::is_cut_off_from_directory),
            Field("is_degraded", &ImpairmentChanged::is_degraded),
+           Field("island", &ImpairmentChanged::island),
            Field("extra_delay_ms", &ImpairmentChanged::extra_delay_ms),
            Field("cross_traffic_permille", &ImpairmentChanged::cross_traffic_permille),
            Field("busy_delay_ms", &ImpairmentChanged::busy_delay_ms));

@@ -85,6 +85,14 @@ class ActionReader {
       target.throw_error(fmt::format("\"{}\" needs directory.replicas of at least 3, not {}",
                                      get_enum_name(event.target), scenario_.directory.replicas));
     }
+    table_.read_integer("lost_count", event.lost_count, 0,
+                        count_fault_targets(event.target, scenario_.directory.replicas));
+  }
+
+  void operator()(RegionSplitEvent& event) const {
+    event.region = to_region(table_.get_value("region"));
+    event.duration = table_.get_value("duration").to_duration(0s, limits::duration_max);
+    table_.read_integer("replica_count", event.replica_count, 0, scenario_.directory.replicas);
   }
 
   void operator()(PolicyChangeEvent& event) const {
@@ -96,12 +104,13 @@ class ActionReader {
     return table_.get_value(key).to_range<Duration>(0s, limits::duration_max);
   }
 
+  std::uint32_t to_region(const config::Value& value) const {
+    return static_cast<std::uint32_t>(value.to_integer(0, scenario_.population.regions - 1));
+  }
+
   std::optional<std::uint32_t> read_region() const {
     const auto region = table_.find_value("region");
-    if (!region) {
-      return std::nullopt;
-    }
-    return static_cast<std::uint32_t>(region->to_integer(0, scenario_.population.regions - 1));
+    return region ? std::optional(to_region(*region)) : std::nullopt;
   }
 
   Victims read_victims() const {

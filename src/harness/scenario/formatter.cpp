@@ -56,6 +56,8 @@ EventDescription describe_event(const ScenarioEvent& event) {
         } else if constexpr (std::is_same_v<Action, DirectoryFaultEvent>) {
           description.label +=
               fmt::format(" {} {}", get_enum_name(action.fault), get_enum_name(action.target));
+        } else if constexpr (std::is_same_v<Action, RegionSplitEvent>) {
+          description.label += fmt::format(" {}", action.region);
         }
       },
       event.action);

@@ -1,6 +1,7 @@
 // A validated scenario. docs/scenarios.md describes each key.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -153,12 +154,36 @@ struct CallSurgeEvent {
 };
 
 enum class DirectoryFault : std::uint8_t { kill, pause, partition, wipe_disk, restore_old_disk };
-enum class DirectoryTarget : std::uint8_t { leader, follower, minority, all };
+enum class DirectoryTarget : std::uint8_t { leader, follower, minority, majority, all };
 
 struct DirectoryFaultEvent {
   DirectoryFault fault{};
   DirectoryTarget target{};
   Duration duration{};
+  /// For this many of the targets, the fault never ends.
+  std::uint32_t lost_count = 0;
+};
+
+/// Returns how many of `replica_count` replicas a fault with `target` hits.
+constexpr std::uint32_t count_fault_targets(DirectoryTarget target, std::uint32_t replica_count) {
+  switch (target) {
+    case DirectoryTarget::minority:
+      return (replica_count - 1) / 2;
+    case DirectoryTarget::majority:
+      return replica_count / 2 + 1;
+    case DirectoryTarget::all:
+      return replica_count;
+    default:
+      return 1;
+  }
+}
+
+/// The hosts of `region` and the first `replica_count` replicas, the *island*, reach only each
+/// other.
+struct RegionSplitEvent {
+  std::uint32_t region = 0;
+  Duration duration{};
+  std::uint32_t replica_count = 0;
 };
 
 /// Replaces the policy of every peer and replica.
@@ -169,7 +194,7 @@ struct PolicyChangeEvent {
 struct ScenarioEvent {
   using Action = std::variant<RestartEvent, SuspendEvent, PartitionEvent, DegradeEvent, RebindEvent,
                               ClockJumpEvent, CallSurgeEvent, DirectoryFaultEvent,
-                              PolicyChangeEvent, CrossTrafficEvent>;
+                              PolicyChangeEvent, CrossTrafficEvent, RegionSplitEvent>;
 
   /// From the start of the measured period.
   Duration at{};
@@ -179,7 +204,7 @@ struct ScenarioEvent {
 /// The values of `kind`, indexed by ScenarioEvent::Action::index().
 inline constexpr auto event_kind_names = std::to_array<std::string_view>(
     {"restart", "suspend", "partition", "degrade", "rebind", "clock_jump", "call_surge",
-     "directory_fault", "policy_change", "cross_traffic"});
+     "directory_fault", "policy_change", "cross_traffic", "region_split"});
 static_assert(event_kind_names.size() == std::variant_size_v<ScenarioEvent::Action>);
 
 /// One key of `[expect]`.
@@ -211,6 +236,13 @@ struct Scenario {
   std::string resolved_toml;
 };
 
+template <typename Action>
+bool has_event(const Scenario& scenario) {
+  return std::ranges::any_of(scenario.events, [](const ScenarioEvent& event) {
+    return std::holds_alternative<Action>(event.action);
+  });
+}
+
 /// After the measured period, a run drains until its open samples finish or this time passes.
 inline constexpr Duration drain_duration_max = 60s;
 
@@ -227,4 +259,4 @@ inline constexpr auto cedarline::enum_names<cedarline::harness::DirectoryFault> 
 
 template <>
 inline constexpr auto cedarline::enum_names<cedarline::harness::DirectoryTarget> =
-    std::to_array<std::string_view>({"leader", "follower", "minority", "all"});
+    std::to_array<std::string_view>({"leader", "follower", "minority", "majority", "all"});

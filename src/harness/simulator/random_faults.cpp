@@ -138,7 +138,7 @@ class ScheduleGenerator {
       return;  // Two minorities at a time may be a majority.
     }
     const auto& faults = enum_names<DirectoryFault>;
-    const auto target = random_.draw_below(to_underlying(DirectoryTarget::all));
+    const auto target = random_.draw_below(to_underlying(DirectoryTarget::majority));
     events_.push_back(toml::table{{"kind", "directory_fault"},
                                   {"at", format_milliseconds(time)},
                                   {"fault", faults[random_.draw_below(faults.size())]},
@@ -189,7 +189,7 @@ class ScheduleGenerator {
     const bool is_disk_fault =
         fault == DirectoryFault::wipe_disk || fault == DirectoryFault::restore_old_disk;
     if (is_disk_fault &&
-        (target == DirectoryTarget::all ||
+        (target >= DirectoryTarget::majority ||
          !try_reserve_disk_fault({time_, time_ + duration + disk_recovery_margin}))) {
       fault = DirectoryFault::kill;
     }

@@ -6,6 +6,8 @@
 namespace cedarline::harness {
 namespace {
 
+constexpr Duration participant_removal_delay = 10s;
+
 class ReplicaActor final : public Actor {
  public:
   explicit ReplicaActor(SimulatedReplica& replica) : replica_(replica) {}
@@ -52,6 +54,12 @@ SimulatedDirectory::SimulatedDirectory(TimePoint now, World& world,
     const TimePoint event_time = world.workload.measurement_start + event.at;
     if (std::holds_alternative<DirectoryFaultEvent>(event.action)) {
       actions_.emplace(event_time, [this, index](TimePoint time) { begin_fault(time, index); });
+    } else if (const auto* split = std::get_if<RegionSplitEvent>(&event.action)) {
+      for (const std::uint32_t replica : list_split_minority(scenario, *split)) {
+        actions_.emplace(event_time, [this, replica, split](TimePoint time) {
+          add_fault(time, replica, DirectoryFault::partition, split->duration);
+        });
+      }
     } else if (const auto* change = std::get_if<PolicyChangeEvent>(&event.action)) {
       actions_.emplace(event_time, [this, change](TimePoint) { policy_ = change->policy; });
     }
@@ -85,19 +93,53 @@ void SimulatedDirectory::begin_fault(TimePoint now, std::uint32_t event_index) {
       roles[index] = index == log_.get_leader_index() ? ReplicaRole::leader : ReplicaRole::follower;
     }
   }
+  std::uint32_t target_count = 0;
   for (const std::size_t index : select_fault_targets(scenario, event_index, roles)) {
-    replicas_[index].begin_fault(now, event.fault);
-    if (event.fault == DirectoryFault::restore_old_disk) {
-      replicas_[index].replace_store(old_stores_.at(index));
-    } else if (event.fault == DirectoryFault::wipe_disk) {
-      replicas_[index].replace_store(replicas_[(index + 1) % replicas_.size()].get_store());
+    const bool is_lost = ++target_count <= event.lost_count;
+    if (is_lost) {
+      loss_times_.try_emplace(index, now);
     }
-    record_fault(now, index, event.fault, true);
-    actions_.emplace(now + event.duration, [this, index, fault = event.fault](TimePoint time) {
-      replicas_[index].end_fault(time, fault);
-      record_fault(time, index, fault, false);
+    add_fault(now, index, event.fault, is_lost ? std::nullopt : std::optional(event.duration));
+  }
+  if (is_formation_impossible(now)) {
+    for (std::size_t index = 0; index < replicas_.size(); ++index) {
+      add_fault(now, index, DirectoryFault::partition, std::nullopt);
+    }
+  }
+}
+
+void SimulatedDirectory::add_fault(TimePoint now, std::size_t replica_index, DirectoryFault fault,
+                                   std::optional<Duration> duration) {
+  SimulatedReplica& replica = replicas_[replica_index];
+  replica.begin_fault(now, fault);
+  if (fault == DirectoryFault::restore_old_disk) {
+    replica.replace_store(old_stores_.at(replica_index));
+  } else if (fault == DirectoryFault::wipe_disk) {
+    replica.replace_store(replicas_[(replica_index + 1) % replicas_.size()].get_store());
+  }
+  record_fault(now, replica_index, fault, true);
+  if (duration) {
+    actions_.emplace(now + *duration, [this, replica_index, fault](TimePoint time) {
+      replicas_[replica_index].end_fault(time, fault);
+      record_fault(time, replica_index, fault, false);
     });
   }
+}
+
+// docs/recovery.md: a restarted replica has no vote. Without a quorum of the others, the log needs
+// a formation, and that waits for the lost replicas that no quorum has removed.
+bool SimulatedDirectory::is_formation_impossible(TimePoint now) const {
+  std::size_t voter_count = 0;
+  std::size_t missing_count = 0;
+  for (std::size_t index = 0; index < replicas_.size(); ++index) {
+    if (const auto loss = loss_times_.find(index); loss == loss_times_.end()) {
+      voter_count += replicas_[index].is_running() ? 1 : 0;
+    } else if (now < loss->second + participant_removal_delay) {
+      ++missing_count;
+    }
+  }
+  const std::size_t missing_count_max = replicas_.size() % 2 == 0 ? 1 : 0;
+  return 2 * voter_count <= replicas_.size() && missing_count > missing_count_max;
 }
 
 std::unique_ptr<Actor> SimulatedDirectory::create_actor(std::size_t replica_index) {

@@ -24,6 +24,10 @@ class SimulatedDirectory {
   void begin_measurement();
   void advance_log(TimePoint now);
   void begin_fault(TimePoint now, std::uint32_t event_index);
+  /// Without `duration`, the fault never ends.
+  void add_fault(TimePoint now, std::size_t replica_index, DirectoryFault fault,
+                 std::optional<Duration> duration);
+  bool is_formation_impossible(TimePoint now) const;
   void record_fault(TimePoint now, std::size_t replica_index, DirectoryFault fault, bool is_active);
 
   World& world_;
@@ -32,6 +36,8 @@ class SimulatedDirectory {
   std::deque<SimulatedReplica> replicas_;
   /// By replica: the disks that restore_old_disk restores, if the scenario has that fault.
   std::vector<SimulatedStore> old_stores_;
+  /// When each replica that never returns was lost.
+  std::map<std::size_t, TimePoint> loss_times_;
   std::multimap<TimePoint, std::function<void(TimePoint now)>> actions_;
 };
 

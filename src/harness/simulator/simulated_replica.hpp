@@ -32,6 +32,7 @@ class SimulatedReplica final : private Transport, private directory::ReplicatedL
   void begin_fault(TimePoint now, DirectoryFault fault);
   void end_fault(TimePoint now, DirectoryFault fault);
 
+  bool is_running() const { return directory_.has_value(); }
   const SimulatedStore& get_store() const { return store_; }
   /// Gives a killed replica the last checkpoint of `store`.
   void replace_store(const SimulatedStore& store);

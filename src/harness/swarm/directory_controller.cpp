@@ -120,6 +120,9 @@ void DirectoryController::schedule_steps() {
       });
     } else if (std::holds_alternative<DirectoryFaultEvent>(event.action)) {
       steps_.emplace(event.at - selection_lead, [this, index] { schedule_fault(index); });
+    } else if (const auto* split = std::get_if<RegionSplitEvent>(&event.action)) {
+      steps_.emplace(event.at, [this, split] { change_split(*split, true); });
+      steps_.emplace(event.at + split->duration, [this, split] { change_split(*split, false); });
     }
   }
 }
@@ -140,8 +143,9 @@ void DirectoryController::schedule_fault(std::uint32_t event_index) {
   const auto action = std::get<DirectoryFaultEvent>(event.action);
   const std::vector<std::uint32_t> targets = select_targets(event_index);
   steps_.emplace(event.at, [=, this] { change_fault(action.fault, targets, true); });
+  const std::vector returning_targets(targets.begin() + action.lost_count, targets.end());
   steps_.emplace(event.at + action.duration,
-                 [=, this] { change_fault(action.fault, targets, false); });
+                 [=, this] { change_fault(action.fault, returning_targets, false); });
 }
 
 void DirectoryController::change_fault(DirectoryFault fault,
@@ -166,14 +170,34 @@ void DirectoryController::change_fault(DirectoryFault fault,
   }
 }
 
+void DirectoryController::change_split(const RegionSplitEvent& split, bool is_active) {
+  if (is_active) {
+    island_sizes_.insert(split.replica_count);
+  } else {
+    island_sizes_.extract(split.replica_count);
+  }
+  for (const std::uint32_t replica : list_split_minority(scenario_, split)) {
+    unwritten_changes_.push_back(
+        {static_cast<std::uint8_t>(replica), DirectoryFault::partition, is_active});
+  }
+  reload_configs();
+}
+
 // A partitioned replica reaches no other replica, but its clients still reach it.
+bool DirectoryController::are_separated(std::uint32_t replica, std::uint32_t other) const {
+  return partition_counts_[replica] + partition_counts_[other] > 0 ||
+         std::ranges::any_of(island_sizes_, [&](std::uint32_t island_size) {
+           return (replica < island_size) != (other < island_size);
+         });
+}
+
 void DirectoryController::reload_configs() {
   for (auto& [index, replica] : replicas_) {
     directory::ReplicaConfig config = replica.get_initial_config();
     config.sign_in_capacity = sign_in_capacity_;
     config.policy = policy_;
     for (std::uint32_t other = 0; other < partition_counts_.size(); ++other) {
-      if (other != index && partition_counts_[index] + partition_counts_[other] > 0) {
+      if (other != index && are_separated(index, other)) {
         config.peer_addresses[other] = plan_.deployment.get_unused_address(index);
       }
     }

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 #include <stop_token>
 
 #include "harness/swarm/delay_proxy.hpp"
@@ -36,6 +37,8 @@ class DirectoryController {
   void schedule_fault(std::uint32_t event_index);
   void change_fault(DirectoryFault fault, const std::vector<std::uint32_t>& targets,
                     bool is_active);
+  void change_split(const RegionSplitEvent& split, bool is_active);
+  bool are_separated(std::uint32_t replica, std::uint32_t other) const;
   void reload_configs();
 
   const RunPlan& plan_;
@@ -48,6 +51,8 @@ class DirectoryController {
   std::vector<record::DirectoryFaultChanged> unwritten_changes_;
   /// The partitions in force, by replica.
   std::vector<int> partition_counts_;
+  /// The `replica_count` of each split in force.
+  std::multiset<std::uint32_t> island_sizes_;
   std::uint32_t sign_in_capacity_ = 0;
   Policy policy_;
 };

@@ -141,12 +141,12 @@ void check_share(const Scenario& scenario, const Deployment& deployment, const S
                                  scenario.directory.replicas, share.directory.string(),
                                  replica_count));
   }
-  const auto is_directory_fault = [](const ScenarioEvent& event) {
-    return std::holds_alternative<DirectoryFaultEvent>(event.action);
-  };
+  // The hosts of one machine share its IP address, so a NAT mapping does not show their region.
+  if (has_event<RegionSplitEvent>(scenario)) {
+    throw InputError("a region_split event runs only in simulate and storm");
+  }
   if (deployment.has_external_directory &&
-      (scenario.directory.rtt.max > Duration{} ||
-       std::ranges::any_of(scenario.events, is_directory_fault))) {
+      (scenario.directory.rtt.max > Duration{} || has_event<DirectoryFaultEvent>(scenario))) {
     throw InputError(
         fmt::format("the scenario has a directory.rtt or a directory_fault event, but {} was "
                     "prepared for an external directory",

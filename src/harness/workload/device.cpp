@@ -12,12 +12,6 @@ namespace {
 constexpr Duration password_hash_delay = 150ms;
 constexpr Duration clock_offset_max = 240h;
 
-bool changes_policy(const Scenario& scenario) {
-  return std::ranges::any_of(scenario.events, [](const ScenarioEvent& event) {
-    return std::holds_alternative<PolicyChangeEvent>(event.action);
-  });
-}
-
 const overlay::PeerConfig& get_shared_config(const Workload& workload, const HostProfile& profile) {
   return profile.is_opted_out() ? workload.opted_out_config : workload.default_config;
 }
@@ -26,7 +20,7 @@ const overlay::PeerConfig& get_shared_config(const Workload& workload, const Hos
 std::unique_ptr<overlay::PeerConfig> make_host_config(const Scenario& scenario, DeviceIndex host,
                                                       const overlay::PeerConfig& shared_config) {
   const Range<std::int64_t>& capacity = scenario.supernode.capacity;
-  if (!changes_policy(scenario) && capacity.min == capacity.max) {
+  if (!has_event<PolicyChangeEvent>(scenario) && capacity.min == capacity.max) {
     return nullptr;
   }
   auto config = std::make_unique<overlay::PeerConfig>(shared_config);

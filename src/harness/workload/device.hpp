@@ -25,6 +25,7 @@ class Device final : private Transport, private overlay::PasswordHasher {
   HostState& get_state() { return state_; }
   const HostState& get_state() const { return state_; }
   HostLink& get_link() { return link_; }
+  const HostLink& get_link() const { return link_; }
   TimePoint get_time() const { return now_; }
   /// Since the start of the measured period.
   Duration get_run_time() const { return now_ - workload_.measurement_start; }

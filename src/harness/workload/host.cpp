@@ -1,5 +1,6 @@
 #include "harness/workload/host.hpp"
 
+#include <bit>
 #include <cmath>
 
 #include "harness/scenario/topology.hpp"
@@ -43,11 +44,19 @@ record::LinkDescribed describe_link(const Device& device) {
           .extra_delay_ms = static_cast<std::uint32_t>(access.extra_delay / 1ms)};
 }
 
-record::ImpairmentChanged describe_impairment(const Impairment& impairment) {
+record::ImpairmentChanged describe_impairment(const Device& device) {
+  const Impairment& impairment = device.get_link().get_impairment();
+  const bool reaches_majority =
+      std::cmp_less(2 * std::popcount(impairment.unreachable_replica_mask),
+                    device.get_workload().scenario.directory.replicas);
   return {.is_cut_off = impairment.outbound_partition == Impairment::Partition::from_all,
           .is_cut_off_from_directory =
-              impairment.outbound_partition == Impairment::Partition::from_directory,
+              impairment.outbound_partition == Impairment::Partition::from_directory ||
+              !reaches_majority,
           .is_degraded = impairment.extra_loss > 0 || impairment.extra_delay > Duration{},
+          .island = impairment.is_isolated
+                        ? std::optional<std::uint8_t>(device.get_profile().region)
+                        : std::nullopt,
           .extra_delay_ms = omit_zero(impairment.extra_delay / 1ms),
           .cross_traffic_permille = omit_zero(std::llround(1000 * impairment.cross_traffic_share)),
           .busy_delay_ms = omit_zero(impairment.busy_delay / 1ms)};
@@ -114,7 +123,7 @@ void Host::handle_message(TimePoint now, const HostMessage& message) {
   const Workload& workload = device_.get_workload();
   if (const auto* request = std::get_if<host_message::ProbeRequest>(&message.body)) {
     if (phase_ != Phase::read_back &&
-        (!is_usable() || is_impaired_ || !agent_->try_dial_probe(*request))) {
+        (!is_usable() || !can_probe_ || !agent_->try_dial_probe(*request))) {
       forward_probe_request(device_, *request);
     }
   } else if (const auto* query = std::get_if<host_message::VictimQuery>(&message.body)) {
@@ -307,11 +316,12 @@ void Host::resume_peer() {
 }
 
 record::ImpairmentChanged Host::set_impairment(const Impairment& impairment) {
-  const bool was_cut_off = describe_impairment(device_.get_link().get_impairment()).is_cut_off;
+  const record::ImpairmentChanged previous = describe_impairment(device_);
   device_.get_link().set_impairment(device_.get_time(), impairment);
-  is_impaired_ = impairment != Impairment{};
-  const record::ImpairmentChanged change = describe_impairment(impairment);
-  if (agent_ && was_cut_off && !change.is_cut_off) {
+  can_probe_ =
+      impairment == Impairment{.unreachable_replica_mask = impairment.unreachable_replica_mask};
+  const record::ImpairmentChanged change = describe_impairment(device_);
+  if (agent_ && (previous.is_cut_off || previous.island) && !change.is_cut_off && !change.island) {
     agent_->handle_reconnection();
   }
   return change;
@@ -372,7 +382,7 @@ void Host::begin_phase(TimePoint now, Phase phase) {
 // Every fault ends, and a stopped device that has something to read is started.
 void Host::begin_read_back() {
   next_action_time_ = no_deadline;
-  if (is_impaired_) {
+  if (device_.get_link().get_impairment() != Impairment{}) {
     device_.add_record(set_impairment({}));
   }
   if (is_frozen()) {

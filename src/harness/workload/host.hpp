@@ -86,7 +86,8 @@ class Host {
   /// Phase::warm_up stands for the measured period too.
   Phase phase_ = Phase::warm_up;
   StopCause stop_cause_{};
-  bool is_impaired_ = false;
+  /// Its own link and its paths to the hosts outside islands are unimpaired.
+  bool can_probe_ = true;
 };
 
 }  // namespace cedarline::harness

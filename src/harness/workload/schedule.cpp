@@ -105,6 +105,8 @@ Duration draw_initial_uptime(const Workload& workload, Random& random) {
 void merge_impairment(Impairment& sum, const Impairment& part) {
   sum.outbound_partition = std::max(sum.outbound_partition, part.outbound_partition);
   sum.inbound_partition = std::max(sum.inbound_partition, part.inbound_partition);
+  sum.is_isolated |= part.is_isolated;
+  sum.unreachable_replica_mask |= part.unreachable_replica_mask;
   sum.extra_loss += (1 - sum.extra_loss) * part.extra_loss;
   sum.extra_delay += part.extra_delay;
   sum.cross_traffic_share += (1 - sum.cross_traffic_share) * part.cross_traffic_share;
@@ -254,6 +256,18 @@ class ScheduleBuilder {
     add_impairment(time, draw_in_range(random, event.duration),
                    {.outbound_partition = scope,
                     .inbound_partition = event.one_way ? Impairment::Partition::none : scope});
+  }
+
+  void add_actions(TimePoint time, const RegionSplitEvent& event, Random& /*random*/) {
+    const bool is_isolated = profile_.region == event.region;
+    const std::uint32_t island_mask = (1U << event.replica_count) - 1;
+    const std::uint32_t all_mask = (1U << workload_.scenario.directory.replicas) - 1;
+    if (is_isolated || island_mask != 0) {
+      add_impairment(time, event.duration,
+                     {.is_isolated = is_isolated,
+                      .unreachable_replica_mask = static_cast<std::uint16_t>(
+                          is_isolated ? all_mask - island_mask : island_mask)});
+    }
   }
 
   void add_actions(TimePoint time, const DegradeEvent& event, Random& random) {

@@ -74,7 +74,7 @@ Workload::Workload(Scenario run_scenario, const WorkloadOptions& run_options,
       population(scenario),
       measurement_start(warm_up_start + options.warm_up),
       measurement_end(measurement_start + scenario.duration),
-      link_environment{scenario.link, scenario.seed, network.replicas},
+      link_environment{scenario.link, scenario.seed, network.replicas, scenario.population.regions},
       default_config(make_peer_config(scenario, network, overlay::SupernodeMode::automatic)),
       opted_out_config(make_peer_config(scenario, network, overlay::SupernodeMode::never)) {
   const std::size_t event_count = std::ranges::count_if(

@@ -114,5 +114,53 @@ TEST_F(SingleSession, RefusingTheOwnersResumeFails) {
   }
 }
 
+TEST_F(SingleSession, LosingAnAcknowledgedLoginFailsAlsoWithoutAResumeAttempt) {
+  add_takeover();
+  add_record(19s, 10, record::Stopped{StopCause::restart});
+  add_record(20s, 10, record::Started{1, StartCause::restart, NatClass::cone, true});
+  add_record(20s, 10, record::SignInRefused{ErrorCode::not_signed_in, 1000});
+  expect_violation("single_session", "no other device has a newer login");
+}
+
+TEST_F(SingleSession, ProcessThatWasKilledDuringItsLoginMayHaveNoSession) {
+  add_record(18s, 1, record::CommandSent{.kind = CommandKind::sign_in});
+  add_restart(20s, 1);
+  add_record(21s, 1, record::SignInRefused{ErrorCode::not_signed_in, 1000});
+  EXPECT_EQ(get_promise("single_session").violation_count, 0);
+}
+
+TEST_F(SingleSession, NewProcessMustNotRepeatAnEpoch) {
+  add_restart(20s, 1);
+  add_record(21s, 1, record::SignedIn{Epoch{1}});
+  expect_violation("single_session", "repeats epoch 1");
+}
+
+TEST_F(SingleSession, ReplacedDeviceMustNotRestartIntoItsOldSession) {
+  add_restart(20s, 1);
+  add_record(21s, 1, record::SignedIn{Epoch{2}});
+  expect_pass();
+  add_login(10s, 10, 1, record::SignedIn{Epoch{100}});
+  expect_violation("single_session", "it signed in with epoch 2");
+}
+
+TEST_F(SingleSession, ConfirmationOfAReplacedSessionMayArriveOnlyWithinItsAttempt) {
+  add_login(10s, 10, 1, record::SignedIn{Epoch{100}});
+  add_restart(10s, 1);
+  add_record(12s, 1, record::SignedIn{Epoch{2}});
+  EXPECT_EQ(get_promise("single_session").violation_count, 0);
+  records.back().time = 16'100ms;
+  expect_violation("single_session", "it signed in with epoch 2");
+}
+
+TEST_F(SingleSession, SessionThatWasStoredButNeverReportedIsReplacedToo) {
+  add_record(2s, 11, record::Started{.user = 1, .cause = StartCause::second_device});
+  add_record(2s, 11, record::CommandSent{.kind = CommandKind::sign_in});
+  add_record(3s, 11, record::Stopped{StopCause::restart});
+  add_takeover();
+  add_record(20s, 11, record::Started{1, StartCause::restart, NatClass::cone, true});
+  add_ring(21s, 11, {call, 0});
+  expect_violation("single_session", "the dial of call 1");
+}
+
 }  // namespace
 }  // namespace cedarline::harness

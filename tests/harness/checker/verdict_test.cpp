@@ -108,8 +108,24 @@ TEST_F(VerdictRules, StormPromisesAreJudgedOnlyInTheirScope) {
   EXPECT_FALSE(get_promise("presence_lag").is_judged);
   overrides.clear();
   add_record(2s, no_device, record::DirectoryFaultChanged{1, DirectoryFault::pause, true});
-  EXPECT_FALSE(get_promise("presence_lag").is_judged);
+  EXPECT_FALSE(get_promise("storm_recovery").is_judged);
   EXPECT_TRUE(get_promise("durability").is_judged);
+}
+
+TEST_F(VerdictRules, OutageOfTheDirectoryExcusesOnlyStormRecovery) {
+  overrides = {
+      "event.0={at = '1s', kind = 'directory_fault', fault = 'kill', target = 'all', "
+      "duration = '1m'}"};
+  for (std::uint8_t replica = 0; replica < 3; ++replica) {
+    add_record(1s, no_device, record::DirectoryFaultChanged{replica, DirectoryFault::kill, true});
+  }
+  add_ring(2s, 0, {CallId{1}, 1});
+  add_ring(5s, 2, {CallId{2}, 3});
+  const Findings findings = check_history();
+  for (const PromiseResult& promise : findings.promises) {
+    EXPECT_EQ(promise.is_judged, promise.id != "storm_recovery") << promise.id;
+  }
+  EXPECT_EQ(findings.counters.at("rings_without_directory"), 1);
 }
 
 TEST_F(VerdictRules, SafetyIsJudgedUnlessAMajorityOfDisksIsFaultyAtOnce) {

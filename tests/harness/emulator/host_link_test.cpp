@@ -158,6 +158,30 @@ TEST_F(HostLinkTest, OneWayPartitionFromTheDirectoryLeavesOtherPaths) {
   EXPECT_EQ(packets.size(), 1U);
 }
 
+TEST_F(HostLinkTest, IslandExchangesPacketsOnlyWithItsRegionAndItsReplicas) {
+  constexpr Endpoint island_replica{{0x1'0001, 1}};
+  constexpr Endpoint same_region{{0x4'0001, 1}};
+  constexpr Endpoint other_region{{0x3'0001, 1}};
+  environment.replicas.push_back(island_replica.address);
+  environment.region_count = 4;
+  HostLink link = create_link(NatClass::public_address);
+  const auto expect_path = [&](const Endpoint& remote, bool is_open) {
+    packets.clear();
+    link.send_datagram(start_time, remote, datagram);
+    EXPECT_EQ(!packets.empty(), is_open);
+    EXPECT_EQ(link.admit_packet(start_time, listening_mapping, remote).has_value(), is_open);
+  };
+  link.set_impairment(start_time, {.is_isolated = true, .unreachable_replica_mask = 0b01});
+  expect_path(same_region, true);
+  expect_path(island_replica, true);
+  expect_path(other_region, false);
+  expect_path(replica, false);
+  link.set_impairment(start_time, {.unreachable_replica_mask = 0b10});
+  expect_path(other_region, true);
+  expect_path(island_replica, false);
+  expect_path(replica, true);
+}
+
 TEST_F(HostLinkTest, BufferDepthBoundsTheQueueDelay) {
   HostLink link(environment, *this, 0, 1, NatClass::public_address,
                 {.uplink_kbps = 100, .queue_delay_max = 100ms});

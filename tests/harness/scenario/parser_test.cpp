@@ -161,6 +161,17 @@ TEST(ScenarioParser, ReadsEveryKindOfEvent) {
       expected_policy);
 }
 
+TEST(ScenarioParser, BoundsLostAndIsolatedReplicasByTheirNumber) {
+  const std::string fault =
+      "kind = 'directory_fault', fault = 'kill', target = 'majority', duration = '1s', ";
+  EXPECT_EQ(parse_event<DirectoryFaultEvent>(fault + "lost_count = 2").lost_count, 2);
+  EXPECT_THROW(parse_event<DirectoryFaultEvent>(fault + "lost_count = 3"), InputError);
+  const std::string split = "kind = 'region_split', region = 1, duration = '9s', ";
+  EXPECT_THAT(parse_event<RegionSplitEvent>(split + "replica_count = 3"),
+              testing::FieldsAre(1, 9s, 3));
+  EXPECT_THROW(parse_event<RegionSplitEvent>(split + "replica_count = 4"), InputError);
+}
+
 TEST(ScenarioParser, AppliesOverrides) {
   const Scenario scenario = load_scenario(
       scenario_directory / "cascade.toml",

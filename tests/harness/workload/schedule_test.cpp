@@ -154,6 +154,34 @@ TEST(DirectoryFaultsTest, TargetsFollowTheRoles) {
   EXPECT_THAT(select_targets(DirectoryTarget::leader, {down, down, follower}), ElementsAre(2));
   EXPECT_EQ(select_targets(DirectoryTarget::minority, std::vector(5, follower)).size(), 2);
   EXPECT_EQ(select_targets(DirectoryTarget::all, std::vector(5, follower)).size(), 5);
+  EXPECT_EQ(select_targets(DirectoryTarget::majority, std::vector(5, follower)).size(), 3);
+  EXPECT_EQ(select_targets(DirectoryTarget::majority, std::vector(6, follower)).size(), 4);
+  EXPECT_EQ(select_targets(DirectoryTarget::minority, std::vector(4, follower)).size(), 1);
+}
+
+TEST(DirectoryFaultsTest, SplitStopsEachSideWithoutAMajority) {
+  const auto list_minority = [](std::uint32_t replica_count, std::uint32_t island_size) {
+    return list_split_minority({.directory = {.replicas = replica_count}},
+                               {.replica_count = island_size});
+  };
+  EXPECT_THAT(list_minority(5, 0), ElementsAre());
+  EXPECT_THAT(list_minority(5, 2), ElementsAre(0, 1));
+  EXPECT_THAT(list_minority(5, 3), ElementsAre(3, 4));
+  EXPECT_THAT(list_minority(4, 2), ElementsAre(0, 1, 2, 3));
+}
+
+TEST(ScheduleTest, SplitIsolatesItsRegionAndDividesTheReplicas) {
+  const Workload workload = make_test_workload(
+      "[[event]]\nat = '10s'\nkind = 'region_split'\nregion = 1\nduration = '9s'\nreplica_count = "
+      "1",
+      {"directory.replicas=3"});
+  for (DeviceIndex host = 0; host < 20; ++host) {
+    const bool is_isolated = workload.population.get_profile(host).region == 1;
+    const Impairment impairment = get_impairment(workload, host, workload.measurement_start + 15s);
+    EXPECT_EQ(impairment.is_isolated, is_isolated);
+    EXPECT_EQ(impairment.unreachable_replica_mask, is_isolated ? 0b110 : 0b001);
+    EXPECT_EQ(get_impairment(workload, host, workload.measurement_start + 19s), Impairment{});
+  }
 }
 
 }  // namespace

@@ -75,7 +75,7 @@ Duration AudioQuality::get_first_second(Duration time) const {
 void AudioQuality::update_call(Call& call) {
   const Duration now = state_.get_time();
   if (!is_closed_ && call.ends.size() == 2 && call.ends[0]->status.is_available &&
-      call.ends[1]->status.is_available) {
+      call.ends[1]->status.is_available && !are_separated(*call.ends[0], *call.ends[1])) {
     call.judged_since = std::min(call.judged_since, now);
     return;
   }

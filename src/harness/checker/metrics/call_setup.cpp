@@ -163,8 +163,7 @@ void CallSetup::judge_call(CallId id, const Call& call) {
   if (call.caller == nullptr) {
     return;
   }
-  const Duration interrupted_at = std::min(call.caller->find_interruption(call.dialed_at),
-                                           call.callee->find_interruption(call.dialed_at));
+  const Duration interrupted_at = find_interruption(*call.caller, *call.callee, call.dialed_at);
   // An interrupted call is left out whatever its outcome, so that the rate has no bias.
   if (call.are_both_signed_in && interrupted_at > call.dialed_at + signed_in_ring_time_max) {
     ++signed_in_tally_.call_count;

@@ -37,7 +37,7 @@ void RecoveryTime::handle_record(const Device& /*device*/, const record::FreezeC
 void RecoveryTime::handle_record(const Device& /*device*/,
                                  const record::ImpairmentChanged& impairment) {
   update_last_return(!impairment.is_cut_off && !impairment.is_cut_off_from_directory &&
-                     !impairment.is_degraded);
+                     !impairment.is_degraded && !impairment.island);
 }
 
 void RecoveryTime::handle_run_record(const record::DirectoryFaultChanged& fault) {

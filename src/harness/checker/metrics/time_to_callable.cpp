@@ -92,7 +92,8 @@ void TimeToCallable::close_sample(const Device& device, bool is_callable) {
   // A later sample must start after this one's end, so that no time counts twice.
   const Sample sample = std::exchange(entry->second, Sample{state_.get_time() - 1ns});
   const Duration elapsed = state_.get_reachable_time(device) - sample.start_reachable_time;
-  const bool is_interrupted = !is_closing_ || !device.status.is_reachable;
+  const bool is_interrupted =
+      !is_closing_ || !device.status.is_reachable || device.status.is_isolated;
   if (!is_callable && is_interrupted && elapsed <= interruption_grace) {
     ++interrupted_count_;
     return;

@@ -54,7 +54,8 @@ Conditions get_link_conditions(const RunState& state, const Device& device) {
          make_condition(busy, device.impairment.busy_delay_ms.has_value()) |
          make_condition(cross_traffic, device.impairment.cross_traffic_permille.has_value()) |
          make_condition(impaired, device.impairment.is_degraded ||
-                                      device.impairment.is_cut_off_from_directory);
+                                      device.impairment.is_cut_off_from_directory ||
+                                      device.status.is_isolated);
 }
 
 Conditions get_device_conditions(const RunState& state, const Device& device) {

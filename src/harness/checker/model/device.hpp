@@ -54,6 +54,8 @@ struct DeviceStatus {
   bool is_attached = false;
   /// Its process has the role of a supernode, draining or not.
   bool is_supernode = false;
+  /// A split confines it to its region.
+  bool is_isolated = false;
 
   bool operator==(const DeviceStatus&) const = default;
 };
@@ -97,6 +99,7 @@ struct Device {
   Duration signed_in_at = infinite_past;
   /// When another device was first acknowledged a higher epoch.
   Duration replaced_at = infinite_future;
+  Duration active_time_at_replacement{};
   const Device* replaced_by = nullptr;
   /// Its latest `sign_in` command, which is open until it succeeds or is refused for good.
   ValueToken login_password = 0;
@@ -110,13 +113,44 @@ struct Device {
   Duration reachable_time_at_start{};
   Duration reachable_since = infinite_past;
   Duration rebound_at = infinite_past;
+  /// Known once it has been isolated.
+  std::optional<std::uint8_t> region;
+  /// When a split confined it to its region, in order. The last may end at infinite_future.
+  std::vector<DurationRange> isolations;
   /// When it last stopped being cut off from the directory.
   Duration directory_regained_at = infinite_past;
 
   /// Runs while its process exists and is not frozen.
   Stopwatch active_time;
+  /// Runs while it is reachable and not isolated.
   Stopwatch reachable_time;
   absl::InlinedVector<Duration, 2> interruptions;
 };
+
+/// Returns whether a split is between the two devices now.
+inline bool are_separated(const Device& first, const Device& second) {
+  return first.impairment.island != second.impairment.island;
+}
+
+/// Returns the first time from `start` at which a split was between the two devices, or
+/// infinite_future.
+inline Duration find_separation(const Device& first, const Device& second, Duration start) {
+  Duration time = infinite_future;
+  if (first.region != second.region) {
+    for (const Device* device : {&first, &second}) {
+      const auto next =
+          std::ranges::upper_bound(device->isolations, start, {}, &DurationRange::max);
+      time = next == device->isolations.end() ? time : std::min(time, std::max(next->min, start));
+    }
+  }
+  return time;
+}
+
+/// Returns the first time from `start` at which a call between the two devices cannot be expected
+/// to work, or infinite_future.
+inline Duration find_interruption(const Device& first, const Device& second, Duration start) {
+  return std::min({first.find_interruption(start), second.find_interruption(start),
+                   find_separation(first, second, start)});
+}
 
 }  // namespace cedarline::harness::checker

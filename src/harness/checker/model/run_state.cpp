@@ -26,7 +26,8 @@ DeviceStatus derive_status(const Device& device) {
           .is_online = is_online,
           .is_attached = is_online && device.primary.supernode != no_device,
           .is_supernode = device.has_process &&
-                          (device.role == Role::supernode || device.role == Role::draining)};
+                          (device.role == Role::supernode || device.role == Role::draining),
+          .is_isolated = device.impairment.island.has_value()};
 }
 
 }  // namespace
@@ -86,12 +87,7 @@ const std::vector<StatusChange>& RunState::apply_record(const Record& record, De
         if constexpr (std::is_same_v<Body, record::PhaseStarted>) {
           start_phase(body.phase);
         } else if constexpr (std::is_same_v<Body, record::DirectoryFaultChanged>) {
-          directory_fault_changed_at_ = now_;
-          if (body.is_active) {
-            directory_faults_.emplace(body.replica, body.fault);
-          } else {
-            directory_faults_.erase({body.replica, body.fault});
-          }
+          change_directory_fault(body);
         } else if constexpr (requires { this->apply_body(*device, body); }) {
           if (device != nullptr) {
             apply_body(*device, body);
@@ -108,10 +104,27 @@ void RunState::start_phase(Phase phase) {
   phase_starts_.resize(to_underlying(phase_) + 1, now_);
 }
 
+void RunState::change_directory_fault(const record::DirectoryFaultChanged& change) {
+  directory_fault_changed_at_ = now_;
+  if (change.is_active) {
+    directory_faults_.emplace(change.replica, change.fault);
+  } else {
+    directory_faults_.extract({change.replica, change.fault});
+  }
+  std::set<std::uint8_t> faulty_replicas;
+  for (const auto& [replica, fault] : directory_faults_) {
+    faulty_replicas.insert(replica);
+  }
+  quorum_lost_at_ = 2 * faulty_replicas.size() >= scenario_.directory.replicas
+                        ? std::min(quorum_lost_at_, now_)
+                        : infinite_future;
+}
+
 void RunState::apply_body(Device& device, const record::Started& started) {
   device.start = started;
   device.started_at = now_;
   device.has_process = true;
+  device.attempt_kind = overlay::AttemptKind::resume;
   device.reachable_time_at_start = get_reachable_time(device);
   device.active_time.set_running(true, get_stopwatch_time());
   if (!started.has_state) {
@@ -198,12 +211,16 @@ void RunState::apply_body(Device& device, const record::SignedIn& signed_in) {
   if (user.owner == nullptr || user.owner->epoch <= device.epoch) {
     user.owner = &device;
   }
-  device.replaced_at = infinite_future;
+  user.owner->replaced_at = infinite_future;
   for (Device* other : user.devices) {
-    // A device with a prepared session has one whose epoch the history does not show.
-    const bool has_session = other->epoch != Epoch{} || other->login_sent_at == infinite_past;
+    // The history does not show the epoch of a prepared session, nor of one whose process stopped
+    // between storing and reporting it.
+    const bool has_session = other->epoch != Epoch{} || other->login_sent_at == infinite_past ||
+                             (other->login_sent_at <= other->stopped_at &&
+                              other->stopped_at < user.owner->login_sent_at);
     if (other != user.owner && has_session && !other->is_replaced()) {
       other->replaced_at = user.owner->signed_in_at;
+      other->active_time_at_replacement = get_active_time(*other);
       other->replaced_by = user.owner;
     }
   }
@@ -257,7 +274,14 @@ void RunState::update_statuses(User& user) {
     if (previous == device->status) {
       continue;
     }
-    device->reachable_time.set_running(device->status.is_reachable, get_stopwatch_time());
+    device->reachable_time.set_running(device->status.is_reachable && !device->status.is_isolated,
+                                       get_stopwatch_time());
+    if (device->status.is_isolated && !previous.is_isolated) {
+      device->region = device->impairment.island;
+      device->isolations.push_back({now_, infinite_future});
+    } else if (previous.is_isolated && !device->status.is_isolated) {
+      device->isolations.back().max = now_;
+    }
     if (device->status.is_reachable && !previous.is_reachable) {
       device->reachable_since = now_;
     }

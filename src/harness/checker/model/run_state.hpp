@@ -82,10 +82,13 @@ class RunState {
   /// A host's history, or its end, is missing, so some effects may have no recorded cause.
   bool has_lost_host() const { return has_lost_host_; }
 
-  const std::set<std::pair<std::uint8_t, DirectoryFault>>& get_directory_faults() const {
+  /// Overlapping faults of one kind on one replica each have an entry.
+  const std::multiset<std::pair<std::uint8_t, DirectoryFault>>& get_directory_faults() const {
     return directory_faults_;
   }
   Duration get_directory_fault_change_time() const { return directory_fault_changed_at_; }
+  /// Returns since when no majority of the replicas has been free of faults, or infinite_future.
+  Duration get_quorum_loss_time() const { return quorum_lost_at_; }
 
   /// `time` is when it happened, if that is not now.
   void add_violation(PromiseResult& result, const Device& device, std::string description,
@@ -95,6 +98,7 @@ class RunState {
 
  private:
   void start_phase(Phase phase);
+  void change_directory_fault(const record::DirectoryFaultChanged& change);
   void apply_body(Device& device, const record::Started& started);
   void apply_body(Device& device, const record::ShutdownRequested& shutdown);
   void apply_body(Device& device, const record::Stopped& stopped);
@@ -123,7 +127,8 @@ class RunState {
   absl::node_hash_map<UserIndex, User> users_;
   absl::flat_hash_map<DeviceIndex, absl::InlinedVector<PendingCommand, 1>> pending_commands_;
   absl::flat_hash_map<DeviceIndex, AttachedClients> attached_clients_;
-  std::set<std::pair<std::uint8_t, DirectoryFault>> directory_faults_;
+  std::multiset<std::pair<std::uint8_t, DirectoryFault>> directory_faults_;
+  Duration quorum_lost_at_ = infinite_future;
   Duration directory_fault_changed_at_ = infinite_past;
   bool has_lost_host_;
   std::vector<StatusChange> status_changes_;

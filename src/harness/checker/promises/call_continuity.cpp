@@ -100,6 +100,8 @@ void CallContinuity::close_path(Call& call, const End& end) const {
   if (end.relay != nullptr) {
     const Duration start = std::max(end.relay_since, state_.get_phase_start(Phase::measurement));
     call.relay_failed_at = std::min(call.relay_failed_at, end.relay->find_interruption(start));
+    call.relay_failed_at =
+        std::min(call.relay_failed_at, find_separation(*end.device, *end.relay, start));
   }
 }
 
@@ -107,7 +109,8 @@ Duration CallContinuity::find_cutoff(const Call& call) const {
   Duration cutoff = std::min(
       {call.hung_up_at, state_.get_phase_start(Phase::read_back), state_.get_time() + 1us});
   for (const End& end : call.ends) {
-    cutoff = std::min(cutoff, end.device->find_interruption(call.first_record_at));
+    cutoff = std::min(
+        cutoff, find_interruption(*call.ends.front().device, *end.device, call.first_record_at));
   }
   return cutoff;
 }

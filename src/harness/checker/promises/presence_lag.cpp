@@ -97,6 +97,9 @@ void PresenceLag::handle_record(const Device& device, const record::CommandRepli
 }
 
 void PresenceLag::handle_status(const Device& device, DeviceStatus previous) {
+  if (previous.is_isolated != device.status.is_isolated) {
+    update_separations(device);
+  }
   if (previous.is_online == device.status.is_online) {
     return;
   }
@@ -111,6 +114,29 @@ void PresenceLag::handle_status(const Device& device, DeviceStatus previous) {
   }
 }
 
+// Each device has its own record of a split, so the samples within a region also start again.
+void PresenceLag::update_separations(const Device& device) {
+  const auto update_watch = [&](Watch* watch) {
+    if (is_separated(*watch)) {
+      close_watch_samples(*watch, watch->open_samples.size(), false);
+    } else if (watch->open_samples.empty()) {
+      compare_display(*watch, subjects_.at(watch->user).truth, Trigger::watcher_came_online);
+    }
+  };
+  if (const auto entry = watches_by_device_.find(device.index); entry != watches_by_device_.end()) {
+    std::ranges::for_each(entry->second, update_watch);
+  }
+  if (const auto entry = subjects_.find(device.user->index); entry != subjects_.end()) {
+    std::ranges::for_each(entry->second.watches, update_watch);
+  }
+}
+
+bool PresenceLag::is_separated(const Watch& watch) const {
+  const User* account = state_.find_user(watch.user);
+  return account != nullptr && account->owner != nullptr &&
+         are_separated(*watch.watcher, *account->owner);
+}
+
 void PresenceLag::set_truth(UserIndex user, Presence truth, Trigger trigger) {
   const auto entry = subjects_.find(user);
   if (entry == subjects_.end() || std::exchange(entry->second.truth, truth) == truth) {
@@ -122,7 +148,7 @@ void PresenceLag::set_truth(UserIndex user, Presence truth, Trigger trigger) {
 }
 
 void PresenceLag::compare_display(Watch& watch, Presence truth, Trigger trigger) {
-  if (is_closed_ || watch.is_dropped || !watch.watcher->status.is_online) {
+  if (is_closed_ || watch.is_dropped || !watch.watcher->status.is_online || is_separated(watch)) {
     return;
   }
   if (watch.shown == truth) {

@@ -55,6 +55,8 @@ class PresenceLag : public Analyzer {
   };
 
   Presence get_true_presence(UserIndex user) const;
+  void update_separations(const Device& device);
+  bool is_separated(const Watch& watch) const;
   void set_truth(UserIndex user, Presence truth, Trigger trigger);
   void compare_display(Watch& watch, Presence truth, Trigger trigger);
   /// Closes the first `count` open samples. Unless `is_seen`, their lags are only lower bounds.

@@ -12,6 +12,8 @@ namespace {
 constexpr Duration date_error_min = 1s;
 /// No round trip outlasts an attempt.
 constexpr Duration date_error_max = 5s;
+/// A grant or confirmation that precedes the replacement may arrive until its attempt ends.
+constexpr Duration attempt_duration_max = 5s;
 
 }  // namespace
 
@@ -42,11 +44,35 @@ void SingleSession::handle_record(const Device& device, const record::SignedIn& 
     state_.add_violation(result_, device,
                          fmt::format("the epoch went back from {} to {}",
                                      to_underlying(device.epoch), to_underlying(signed_in.epoch)));
+  } else if (signed_in.epoch == device.epoch && !device.has_signed_in()) {
+    state_.add_violation(
+        result_, device,
+        fmt::format("a new process repeats epoch {}", to_underlying(device.epoch)));
   }
+  check_restored_session(device, signed_in.epoch);
   for (const Device* other : device.user->devices) {
     if (other != &device && other->epoch != Epoch{}) {
       check_epoch_order(device, signed_in.epoch, *other);
     }
+  }
+}
+
+// A session that restarts without the directory keeps an epoch below that of its replacement.
+void SingleSession::check_restored_session(const Device& device, Epoch epoch) {
+  const bool is_logging_in = device.has_open_login() && device.login_sent_at >= device.started_at;
+  if (!device.is_replaced() || is_logging_in || epoch >= device.user->owner->epoch) {
+    return;
+  }
+  const Duration replaced_at =
+      device.replaced_at + state_.get_clock_error(device, *device.replaced_by);
+  if (device.started_at > replaced_at ||
+      state_.get_active_time(device) - device.active_time_at_replacement >
+          attempt_duration_max + (replaced_at - device.replaced_at)) {
+    state_.add_violation(
+        result_, device,
+        fmt::format("it signed in with epoch {}, although device {} replaced the session at {}",
+                    to_underlying(epoch), device.replaced_by->index,
+                    state_.format_time(device.replaced_at)));
   }
 }
 
@@ -107,10 +133,10 @@ void SingleSession::handle_record(const Device& device, const record::SignInRefu
   // A process that was killed during its login may have stored no session.
   const bool is_revoked =
       refusal.error == ErrorCode::not_signed_in && device.signed_in_at >= device.login_sent_at;
-  const bool rejects_device_secret = device.attempt_kind == overlay::AttemptKind::resume &&
-                                     (is_credential_error(refusal.error) || is_revoked);
+  const bool rejects_device_secret =
+      device.attempt_kind == overlay::AttemptKind::resume && is_credential_error(refusal.error);
   if (refusal.error == ErrorCode::superseded || refusal.error == ErrorCode::stale_state ||
-      rejects_device_secret) {
+      is_revoked || rejects_device_secret) {
     check_session_end(device, refusal.error);
   }
 }

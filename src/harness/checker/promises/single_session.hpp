@@ -7,9 +7,9 @@ namespace cedarline::harness::checker {
 /// A user has at most one live session, and the newest login wins.
 ///
 /// Epochs are unique and follow the order of logins; a replaced device regains the session only by
-/// a login of its own; no write, dial or answer that it sends after its replacement succeeds; and
-/// the newest session is never told that it has ended. NoStaleRing checks ringing, and
-/// TakeoverDeadline how soon a replaced session ends.
+/// a login of its own, and does not report it after a restart; no write, dial or answer that it
+/// sends after its replacement succeeds; and the newest session is never told that it has ended.
+/// NoStaleRing checks ringing, and TakeoverDeadline how soon a replaced session ends.
 class SingleSession : public Analyzer {
  public:
   using Analyzer::Analyzer;
@@ -36,6 +36,7 @@ class SingleSession : public Analyzer {
 
   /// Returns a bound on the round trip that dated the device's login.
   Duration get_date_error(const Device& device) const;
+  void check_restored_session(const Device& device, Epoch epoch);
   void check_epoch_order(const Device& device, Epoch epoch, const Device& other);
   void check_success(const Device& device, Duration sent_at, std::string_view command);
   void check_session_end(const Device& device, ErrorCode cause);

@@ -22,8 +22,9 @@ Duration get_stable_time(const Device& host) {
   if (!host.status.is_reachable || delays_packets(host.impairment)) {
     return infinite_future;
   }
-  return std::max(host.rebound_at,
-                  host.reachable_since > host.started_at ? host.reachable_since : infinite_past);
+  const bool has_rejoined = !host.isolations.empty() && !host.status.is_isolated;
+  return std::max({host.rebound_at, has_rejoined ? host.isolations.back().max : infinite_past,
+                   host.reachable_since > host.started_at ? host.reachable_since : infinite_past});
 }
 
 /// The same for its path to the directory. A cut that ended before `replaced_at` lost no notice.
@@ -53,6 +54,7 @@ void TakeoverDeadline::handle_record(const Device& device, const record::SignedI
       return;
     }
     obligations_.push_back({other, &device, {}, now});
+    split_session_count_ += are_separated(*other, device) ? 1 : 0;
     if (const auto call = connected_calls_.find(other->index); call != connected_calls_.end()) {
       for (const Device* end : call_ends_.at(call->second)) {
         ++call_end_count_;
@@ -98,7 +100,8 @@ void TakeoverDeadline::remove_call_end(const Device& device) {
 Duration TakeoverDeadline::get_path_start(const Obligation& obligation) const {
   const Device& device = *obligation.device;
   const Device* primary = state_.find_device(device.primary.supernode);
-  if (primary == nullptr || !primary->status.is_supernode || primary->start.is_silent_dropper) {
+  if (primary == nullptr || !primary->status.is_supernode || primary->start.is_silent_dropper ||
+      are_separated(device, *primary)) {
     return infinite_future;
   }
   Duration source_start = get_directory_path_start(*primary, obligation.replaced_at);
@@ -108,6 +111,9 @@ Duration TakeoverDeadline::get_path_start(const Obligation& obligation) const {
         std::max(get_stable_time(*primary),
                  promotion != promotion_times_.end() ? promotion->second : infinite_past);
     for (const auto& [supernode, promotion_time] : promotion_times_) {
+      if (are_separated(*supernode, *primary)) {
+        continue;
+      }
       const Duration member_since =
           std::max({promotion_time, get_stable_time(*supernode), primary_since});
       source_start = std::min(
@@ -124,12 +130,8 @@ Duration TakeoverDeadline::get_path_start(const Obligation& obligation) const {
 
 // A record shows when a fault starts and ends, but not the election or the replay that follows.
 bool TakeoverDeadline::may_directory_lack_leader() const {
-  std::set<std::uint8_t> faulty_replicas;
-  for (const auto& [replica, fault] : state_.get_directory_faults()) {
-    faulty_replicas.insert(replica);
-  }
-  return 2 * faulty_replicas.size() >= state_.get_scenario().directory.replicas ||
-         (!faulty_replicas.empty() &&
+  return state_.get_quorum_loss_time() != infinite_future ||
+         (!state_.get_directory_faults().empty() &&
           state_.get_time() < state_.get_directory_fault_change_time() + validation_retry_time_max);
 }
 
@@ -182,6 +184,7 @@ void TakeoverDeadline::handle_time() {
 
 void TakeoverDeadline::add_findings(Findings& findings) const {
   findings.counters["sessions_replaced_while_running"] = session_count_;
+  findings.counters["sessions_replaced_across_split"] = split_session_count_;
   findings.counters["call_ends_of_replaced_sessions"] = call_end_count_;
   findings.counters["replacements_learned_after_5s"] = late_count_;
 }

@@ -55,6 +55,7 @@ class TakeoverDeadline : public Analyzer {
   std::list<Obligation> obligations_;
   Duration next_check_time_ = infinite_past;
   std::uint64_t session_count_ = 0;
+  std::uint64_t split_session_count_ = 0;
   std::uint64_t call_end_count_ = 0;
   std::uint64_t late_count_ = 0;
 };
