@@ -34,11 +34,27 @@ A model, as a tester, ran the procedures with one part missing. The tests are in
 | `--replace-signing-key` without a serving majority discarded the history, so a rolled-back machine served informed clients | It signs the verified history in the replica's files again, or refuses. The ledger's own version may never have been used, so signing that could fence a sound directory |
 | A replica that was absent during `remove-replicas --for-restore`, or restarted, acknowledged writes after the backup | It serves no client while a replica of its generation has that target. Storing the target would also survive a restart of every replica, but would not reach an absent one |
 
-**Open.** One output of `sign-history`, used for two restores onto new machines, repeats epochs, and the first restore's machines are not fenced.
-Both runs have the same inputs, so the remedy is to bind the signature to a nonce of the machines, which costs the operator another round trip.
-`test_history_that_is_reused_on_a_new_machine_repeats_no_epoch` is expected to fail.
+## The last three gaps
 
-**Open.** A replica that is paused during `remove-replicas --keep 1 --for-restore` acknowledges its queued requests on resuming, and a backup
-that was taken meanwhile lacks them. It presumably serves before its view shows the others' target. Waiting until it has ceased to participate
-changed nothing in 13 of 13 runs. The remedy is an entry in the log after which the state machine refuses writes, which would also survive a restart of every
-replica. `test_replica_that_is_paused_during_a_shrink_acknowledges_no_write` is expected to fail, but not strictly, because it is a race.
+**A paused replica.** One that was paused during `remove-replicas --keep 1 --for-restore` acknowledged its queued requests on resuming, and a backup
+that was taken meanwhile lacked them. Waiting until it had ceased to participate changed nothing in 13 of 13 runs: the stop was a flag in the memory of
+the others. It is now a log command (`directory/core/suspension.hpp`), and the rule that read other replicas' targets is deleted.
+
+| Choice | Rejected alternative | Why |
+|---|---|---|
+| Later entries neither apply nor answer | They apply, but do not answer | A front end reads its outcome from the state later, and could see a write from behind the suspension |
+| Silence, and a redirect | A refusal with a new error code | Front ends derive each outcome from the state, so each kind of request would need a case |
+| A higher epoch floor ends it | `restore` edits the store | A store changes only through its log, or its digest would differ |
+| The command waits for its own random id | It waits for the flag | A lagging replica can show a suspension that was since cancelled |
+
+`models/suspension.pml` was written with the code, not before it. Tests: `SuspensionTest`, `test_replica_that_is_paused_during_a_shrink_acknowledges_no_write`
+and `test_restart_of_every_replica_does_not_cancel_a_shrink`. The random procedures write during these resizes again.
+
+**A reused `--history`.** Two restores onto new machines had the same inputs, so they repeated epochs, and the first machines were not fenced. The output of
+`sign-history` now names a nonce from each machine's `runtime_dir`, which is also where a used history is remembered. That costs the operator one more command
+for each host. An expiry time would have needed a wall clock. A machine that is rolled back to between `request-history` and `restore` still accepts the
+same output again: its inputs are then equal in any design.
+
+**Forged status replies.** `sign-network` signed the resize count of any reply with its nonce, and a count that no log has fences every replica. Replies now end
+with a tag under the root secret, which the operator's copy of the key file holds. The control port would have needed no new field, but the operator's host need
+not reach it. `test_sign_network_ignores_an_altered_status_reply` alters replies in a proxy.

@@ -23,4 +23,4 @@ before the fix, and the tester's script passes in those variants.
 
 The command that restores the last of a majority now puts its [signed history](signed-history.md#when-a-restore-takes-effect) in force, and each earlier one
 says that it has only staged it. If the two participants form first, they are fenced once that replica starts, and the operator restores the rest.
-`test_restore_of_a_majority_with_a_late_replica_is_not_undone` replaces the expected failure, whose simulation has no signing key.
+`test_restore_of_a_majority_with_a_late_replica_is_not_undone` shows that. The expected failure stays for the time before that replica starts.

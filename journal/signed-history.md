@@ -38,11 +38,7 @@ expiring lease from the operator would separate the runs, at the price of an out
 
 Likewise, two restores of one backup onto new machines, with no ledger, have equal inputs, and so choose equal numbers.
 
-## What this design leaves open
-
-- `sign-network` takes the resize count from status replies, which only a nonce authenticates. An attacker on the operator's path
-  could make it sign a count that fences the directory until a restore. The number itself is bounded by the ledger.
-- `remove-replicas --keep 1 --for-restore` is not stored, so a replica that restarts before the backup serves again.
+Three gaps of the first version are [closed](bug-K8.md#the-last-three-gaps).
 
 ## Cost
 

@@ -32,6 +32,7 @@ inline constexpr auto command_table = std::to_array<CommandEntry>({
     {"rotate-keys", directory_program, "Replace the directory's keys"},
     {"sign-network", directory_program, "Sign a replica's network.toml, so that clients adopt it"},
     {"confirm-network", directory_program, "Wait until a majority has a signed network.toml"},
+    {"request-history", directory_program, "Print this replica's nonce for `sign-history`"},
     {"sign-history", directory_program, "Sign the history for a `restore` or `recover`"},
     {"add-replicas", directory_program, "Add replicas to a serving directory"},
     {"remove-replicas", directory_program, "Remove the last replicas of a serving directory"},

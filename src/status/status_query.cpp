@@ -75,7 +75,8 @@ NetworkStatus summarize_reports(std::vector<ReplicaReport> reports) {
 /// Each replica is asked as soon as it has an address and a route, so DNS delays no other one.
 class StatusQuery {
  public:
-  explicit StatusQuery(const overlay::NetworkConfig& network) {
+  StatusQuery(const overlay::NetworkConfig& network, const std::optional<crypto::Key>& root_secret)
+      : root_secret_(root_secret) {
     std::vector<std::string> hosts;
     for (const Address& address : network.replicas) {
       hosts.emplace_back(network.get_replica_host(hosts.size()));
@@ -136,7 +137,9 @@ class StatusQuery {
     const auto report = std::ranges::find_if(reports_, [&](const ReplicaReport& entry) {
       return std::ranges::count(list_addresses(entry), datagram.source.address) > 0;
     });
-    if (report != reports_.end() && !report->status) {
+    if (report != reports_.end() && !report->status &&
+        (!root_secret_ || directory::has_valid_status_tag(crypto::get_sodium_suite(), *root_secret_,
+                                                          datagram.bytes))) {
       report->address = datagram.source.address;
       report->status = directory::parse_status_reply(datagram.bytes, nonce_);
     }
@@ -158,6 +161,7 @@ class StatusQuery {
     retransmit_timer_.set_deadline(now + retransmit_interval);
   }
 
+  const std::optional<crypto::Key> root_secret_;
   const std::uint64_t nonce_ = crypto::SecureRandom()();
   std::vector<ReplicaReport> reports_;
   runtime::EventLoop loop_;
@@ -169,8 +173,9 @@ class StatusQuery {
 
 }  // namespace
 
-NetworkStatus query_network_status(const overlay::NetworkConfig& network, Duration timeout) {
-  std::vector<ReplicaReport> reports = StatusQuery(network).collect_reports(timeout);
+NetworkStatus query_network_status(const overlay::NetworkConfig& network, Duration timeout,
+                                   const std::optional<crypto::Key>& root_secret) {
+  std::vector<ReplicaReport> reports = StatusQuery(network, root_secret).collect_reports(timeout);
   mark_outdated_replicas(network.serial, reports);
   return summarize_reports(std::move(reports));
 }

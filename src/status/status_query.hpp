@@ -6,6 +6,8 @@
 
 namespace cedarline::status {
 
+inline constexpr Duration default_query_timeout = 1s;
+
 struct ReplicaReport {
   Address address;
   std::optional<directory::ReplicaStatus> status;  ///< Absent if the replica did not answer.
@@ -25,7 +27,10 @@ struct NetworkStatus {
 };
 
 /// Resolves host names, asks every replica, and blocks until all have answered or `timeout` has
-/// passed, the lookups included.
-NetworkStatus query_network_status(const overlay::NetworkConfig& network, Duration timeout = 1s);
+/// passed, the lookups included. With `root_secret`, a reply that it does not authenticate is
+/// ignored.
+NetworkStatus query_network_status(const overlay::NetworkConfig& network,
+                                   Duration timeout = default_query_timeout,
+                                   const std::optional<crypto::Key>& root_secret = std::nullopt);
 
 }  // namespace cedarline::status

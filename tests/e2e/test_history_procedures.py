@@ -2,14 +2,17 @@
 
 import shutil
 import signal
+import socket
+import struct
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from cluster import Cluster, start_replicas, wait_until_serving
+from cluster import CLIENT_PORT, Cluster, kill_replicas, start_replicas, wait_until_serving
 from driver import Argument, run_cedarline, run_successfully, wait_until
 from test_histories import create_backup, get_new_epoch, make_restore_command
 from test_signed_history import (check_fencing, copy_machine, remove_absent_replica,
-                                 roll_back_machine, start_informed_user)
+                                 roll_back_machine, sign_history, start_informed_user)
 
 single_replica = pytest.mark.parametrize("cluster", [1], indirect=True)
 
@@ -43,7 +46,6 @@ def test_replica_that_starts_during_a_shrink_acknowledges_no_write(cluster: Clus
     cluster.check_durability()
 
 
-@pytest.mark.xfail(strict=False, reason="it may serve before it sees the target of the others")
 def test_replica_that_is_paused_during_a_shrink_acknowledges_no_write(cluster: Cluster) -> None:
     paused = next(replica for replica in reversed(cluster.list_leader_first())
                   if replica is not cluster.replicas[0])
@@ -53,6 +55,17 @@ def test_replica_that_is_paused_during_a_shrink_acknowledges_no_write(cluster: C
     request_id = writer.send_request("add_contact", user="user1")
     paused.signal_group(signal.SIGCONT)
     assert not writer.wait_for_reply(request_id)["ok"]
+
+
+def test_restart_of_every_replica_does_not_cancel_a_shrink(cluster: Cluster) -> None:
+    writer = cluster.start_writer(cluster.replicas[0])
+    run_successfully(*make_command(cluster, "remove-replicas", "--keep", 1, "--for-restore"))
+    kill_replicas(cluster.replicas)
+    for replica in cluster.replicas:
+        replica.start_process()
+    for replica in cluster.replicas:
+        replica.wait_for_state("waiting for `backup`")
+    assert not cluster.try_write(writer)
 
 
 @single_replica
@@ -105,16 +118,52 @@ def test_replacement_of_the_signing_key_keeps_the_history(cluster: Cluster) -> N
     check_fencing(cluster, peer, [replica])
 
 
-@pytest.mark.xfail(strict=True, reason="no file of a new machine shows that the history was used")
 @single_replica
 def test_history_that_is_reused_on_a_new_machine_repeats_no_epoch(cluster: Cluster) -> None:
     replica, = cluster.replicas
-    history = run_successfully(*make_command(cluster, "sign-history"))
-    command = [*make_restore_command(replica, create_backup(cluster)), "--history", history]
-    epochs = []
-    for _ in range(2):
-        erase_machine(cluster)
-        if run_cedarline(*command).returncode == 0:
-            start_replicas([replica])
-            epochs.append(get_new_epoch(cluster))
-    assert len(set(epochs)) == len(epochs)
+    command = [*make_restore_command(replica, create_backup(cluster)), "--history"]
+    erase_machine(cluster)
+    history = sign_history([replica])
+    run_successfully(*command, history)
+    start_replicas([replica])
+    lost_epoch = get_new_epoch(cluster)
+    erase_machine(cluster)
+    for _ in range(2):  # Without a nonce, and with a new one.
+        result = run_cedarline(*command, history)
+        assert result.returncode == 2 and "request-history" in result.stderr
+        next_history = sign_history([replica])
+    run_successfully(*command, next_history)
+    start_replicas([replica])
+    assert get_new_epoch(cluster) > lost_epoch
+    for nonces in ([], ["--nonce", "12"], ["--nonce", "x" * 16]):
+        result = run_cedarline(*make_command(cluster, "sign-history", *nonces))
+        assert result.returncode == 2 and "--nonce" in result.stderr
+
+
+@single_replica
+def test_sign_network_ignores_an_altered_status_reply(cluster: Cluster) -> None:
+    """A signed resize count that no log has would fence every replica."""
+    replica, = cluster.replicas
+    with socket.socket(type=socket.SOCK_DGRAM) as proxy, ThreadPoolExecutor(1) as executor:
+        proxy.bind((f"{cluster.subnet}.9", CLIENT_PORT))
+        proxy.settimeout(0.1)
+        command = executor.submit(run_successfully, *make_command(
+            cluster, "sign-network", "--replica", f"{replica.host}:{CLIENT_PORT}",
+            f"{cluster.subnet}.9:{CLIENT_PORT}"))
+        altered_count = 0
+        while not command.done():
+            try:
+                datagram, source = proxy.recvfrom(2000)
+            except TimeoutError:
+                continue
+            if source[0] != replica.host or source[1] != CLIENT_PORT:
+                client_address = source
+                proxy.sendto(datagram, (replica.host, CLIENT_PORT))
+                continue
+            # The history number, the resize count and the replica count.
+            parts = datagram.rsplit(struct.pack("<IIB", 1, 0, 1), 1)
+            proxy.sendto(struct.pack("<IIB", 1, 7, 1).join(parts), client_address)
+            altered_count += len(parts) - 1
+        command.result()
+    assert altered_count > 0
+    assert 'history = "' not in (replica.directory / "network.toml").read_text()

@@ -166,16 +166,15 @@ class ProcedureRun:
             replica.stop_process()
             replica.config_file.unlink()  # It returns with its old data_dir.
             self.removed.remove(replica)
-        if count == 1:
-            self.removed[:0] = shrink_by_restore(self.cluster)
-        elif previous_count == 1:
-            grow_by_restore(self.cluster, count)
-        else:
-            with self.write_concurrently(self.replicas[:1]):
-                if count < previous_count:
-                    self.removed[:0] = remove_replicas(self.cluster, count)
-                else:
-                    add_replicas(self.cluster, count)
+        with self.write_concurrently(self.replicas[:1]):
+            if count == 1:
+                self.removed[:0] = shrink_by_restore(self.cluster)
+            elif previous_count == 1:
+                grow_by_restore(self.cluster, count)
+            elif count < previous_count:
+                self.removed[:0] = remove_replicas(self.cluster, count)
+            else:
+                add_replicas(self.cluster, count)
         self.publish_configuration("sign-network", "--replica",
                                    *(f"{replica.host}:{CLIENT_PORT}" for replica in self.replicas))
 

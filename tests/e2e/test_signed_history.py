@@ -15,6 +15,13 @@ from test_histories import create_backup, get_new_epoch, make_restore_command
 from test_resize import add_replicas, announce_replicas, grow_by_restore
 
 
+def sign_history(replicas: list[Replica]) -> str:
+    """Return a history for `replicas`, signed with the key beside the first."""
+    nonces = [run_successfully("request-history", "--config", replica.config_file)
+              for replica in replicas]
+    return run_successfully("sign-history", "--config", replicas[0].config_file, "--nonce", *nonces)
+
+
 def copy_machine(replica: Replica) -> Path:
     """Every file of the stopped replica, as in the snapshot of a virtual machine."""
     assert not replica.process
@@ -214,7 +221,7 @@ def test_fenced_data_is_kept_by_a_backup_and_a_later_history(cluster: Cluster) -
     mistaken, *others = cluster.replicas
     old_backup = create_backup(cluster, "old")
     cluster.write_contacts(mistaken)
-    history = run_successfully("sign-history", "--config", mistaken.config_file)
+    history = sign_history([mistaken])
     mistaken.stop_process()
     run_successfully(*make_restore_command(mistaken, old_backup), "--replace", "--history", history)
     mistaken.start_process()
@@ -225,7 +232,7 @@ def test_fenced_data_is_kept_by_a_backup_and_a_later_history(cluster: Cluster) -
     result = run_cedarline(*make_restore_command(mistaken, backup), "--replace",
                            "--history", history)
     assert result.returncode == 2 and "not above" in result.stderr
-    history = run_successfully("sign-history", "--config", mistaken.config_file)
+    history = sign_history(cluster.replicas)
     (cluster.directory / "signing-key.toml").unlink()
     for replica in cluster.replicas:
         run_successfully(*make_restore_command(replica, backup), "--replace", "--history", history)
@@ -240,7 +247,7 @@ def test_history_that_another_key_signed_is_refused(cluster: Cluster, tmp_path: 
     cluster.write_contacts(replica)
     replica.stop_process()
     other, = Cluster(tmp_path / "other", 1).replicas
-    for history in (run_successfully("sign-history", "--config", other.config_file), "0g", "1"):
+    for history in (sign_history([other, replica]), "0g", "1"):
         result = run_cedarline(*command, history)
         assert result.returncode == 2 and "--history: expected" in result.stderr
     start_replicas([replica])

@@ -26,6 +26,8 @@ WEAKENED_RULES = [
                                       "SHRINKING_QUORUM", "PROMOTED_PARTICIPANT"]),
     ("resizing", "((faulty", ["MAJORITY_OF_ADDRESSES", "RAISE_ON_A_MAJORITY", "LATE_ADDRESS_USE",
                               "UNSTORED_REDUCTION"]),
+    ("suspension", "has_backup", ["SUSPENSION_IN_MEMORY", "ANSWER_WHILE_SUSPENDED",
+                                  "UNORDERED_CHANGES"]),
     ("signed_history", "sent_history", ["UNCHECKED_REQUEST", "UNFENCED_REPLICA"]),
     ("signed_history", "client_history", ["UNCHECKED_REPLY", "VERSION_AT_REPLY"]),
     ("signed_history", "known_history", ["PUBLISHED_STAGING"]),

@@ -10,6 +10,7 @@
 #include "directory/replica/backup.hpp"
 #include "directory/replica/bulk_import.hpp"
 #include "directory/replica/cluster_files.hpp"
+#include "directory/replica/history_grant.hpp"
 #include "directory/replica/network_signing.hpp"
 #include "directory/replica/operator_tasks.hpp"
 #include "directory/replica/replica.hpp"
@@ -135,8 +136,23 @@ void add_sign_history_command(CLI::App& app) {
       .add_option("--replica-count", *replica_count,
                   "Of the restored directory; by default, the last signed one")
       ->check(CLI::IsMember({1, 3, 5}));
-  command.callback(
-      [=] { fmt::print("{}\n", directory::sign_next_history(*config, *options, *replica_count)); });
+  const auto nonces = std::make_shared<std::vector<std::string>>();
+  command
+      .add_option("--nonce", *nonces,
+                  "The output of `request-history` on each host that will use the history")
+      ->expected(1, directory::replica_count_max);
+  command.callback([=] {
+    fmt::print("{}\n", directory::sign_next_history(*config, *options, *replica_count, *nonces));
+  });
+}
+
+void add_request_history_command(CLI::App& app) {
+  CLI::App& command = add_command(app, "request-history");
+  const auto config = add_config_option(command);
+  command.callback([=] {
+    fmt::print("{}\n", directory::create_history_nonce(
+                           directory::load_replica_config(*config).runtime_directory));
+  });
 }
 
 void add_restore_command(CLI::App& app) {
@@ -235,6 +251,7 @@ void add_directory_commands(CLI::App& app) {
   add_rotate_keys_command(app);
   add_sign_network_command(app);
   add_confirm_network_command(app);
+  add_request_history_command(app);
   add_sign_history_command(app);
 }
 

@@ -17,6 +17,7 @@ struct DirectoryCore {
                 std::uint64_t proposer_id, ReplicatedLog& log, KeyValueStore& store)
       : suite(crypto_suite),
         replica_index(config.replica_index),
+        root_secret(config.keys.root_secret),
         network_id(derive_network_id(suite, config.keys.root_secret)),
         history_fence(config.history_fence ? config.history_fence
                                            : std::make_shared<HistoryFence>(suite)),
@@ -38,8 +39,12 @@ struct DirectoryCore {
   template <typename Callback>
   void apply_entry(TimePoint now, Revision revision, ByteView entry,
                    const Callback& answer_requests) {
+    const bool was_suspended = state.get_suspension().is_suspended;
     const std::vector<BatchHeader> headers = state.apply_entry(now, revision, entry);
     RequestsByFrontEnd requests = proposer.complete_entry(now, headers);
+    if (was_suspended) {
+      requests.clear();
+    }
     if (notifier.handle_entry(now, headers, state.take_takeovers()) && requests.empty()) {
       requests.resize(1);
     }
@@ -70,6 +75,7 @@ struct DirectoryCore {
 
   const crypto::Suite& suite;
   const std::uint32_t replica_index;
+  const crypto::Key root_secret;
   const std::uint64_t network_id;
   const std::shared_ptr<HistoryFence> history_fence;
   ReplicatedState state;

@@ -45,7 +45,8 @@ void FrontEnd::handle_datagram(TimePoint now, const Endpoint& source, ByteView d
   ++statistics_.datagram_count;
   statistics_.expired_request_count += socket_queue_.drop_count;
   if (const auto nonce = parse_status_request(datagram)) {
-    transport_.send(source, encode_status_reply(*nonce, core_.get_status(now)));
+    transport_.send(source, append_status_tag(core_.suite, core_.root_secret,
+                                              encode_status_reply(*nonce, core_.get_status(now))));
     return;
   }
   if (const auto nonce = parse_notice_acknowledgement(datagram)) {

@@ -91,6 +91,14 @@ class Proposer {
     add_command(now, command).requests[front_end_index].add_request(std::move(pending));
   }
 
+  /// Adds a command that answers no request. A front end must then poll the timeout.
+  void propose_command(TimePoint now, const proto::Command& command) {
+    wire::Writer writer;
+    write_command(writer, command);
+    const std::scoped_lock lock(mutex_);
+    add_command(now, writer.get_view());
+  }
+
   /// Returns the requests that waited for the applied entry, which holds at most one batch of this
   /// proposer.
   RequestsByFrontEnd complete_entry(TimePoint now, std::span<const BatchHeader> headers);

@@ -69,6 +69,7 @@ ReplicatedState::ReplicatedState(TimePoint now, KeyValueStore& store, std::uint3
       takeovers_(store, sessions_),
       epoch_floor_(load_epoch_floor(store)),
       version_offsets_(load_version_offsets(store)),
+      suspension_(load_suspension(store, epoch_floor_)),
       replica_index_(replica_index),
       clock_(now, store, identity),
       replica_entry_times_(replica_count),
@@ -89,10 +90,17 @@ std::vector<BatchHeader> ReplicatedState::apply_entry(TimePoint now, Revision re
   // This is the only thread that writes, so it may read without the lock.
   sessions_.prefetch_rows(list_sign_in_users(parsed));
   const auto lock = lock_for_writing();
+  // Requests are answered by entry, so an entry's commands all apply or none does.
+  const bool was_suspended = suspension_.is_suspended;
   for (std::size_t index = 0; index < parsed.headers.size(); ++index) {
     advance_clocks(now, parsed.headers[index]);
     for (const LogCommand& command : parsed.commands[index]) {
-      if (const auto* sign_in = std::get_if<SignInCommand>(&command)) {
+      if (const auto* message = std::get_if<proto::Command>(&command);
+          message != nullptr && message->has_suspend_service()) {
+        apply_suspension_change(message->suspend_service(), epoch_floor_, suspension_, store_);
+      } else if (was_suspended) {
+        continue;
+      } else if (const auto* sign_in = std::get_if<SignInCommand>(&command)) {
         apply_sign_in(*sign_in, parsed.headers[index].replica_index);
       } else {
         apply_command(now, std::get<proto::Command>(command));

@@ -12,6 +12,7 @@
 #include "directory/core/permit_table.hpp"
 #include "directory/core/session_table.hpp"
 #include "directory/core/supernode_pool.hpp"
+#include "directory/core/suspension.hpp"
 #include "directory/core/takeover_table.hpp"
 
 namespace cedarline::directory {
@@ -40,7 +41,7 @@ class ReplicatedState {
     return lock;
   }
 
-  /// Held, once, around each use of the next six functions and of what they return.
+  /// Held, once, around each use of the next functions and of what they return.
   [[nodiscard]] std::shared_lock<std::shared_mutex> lock_for_reading() const {
     is_writer_waiting_.wait(true);
     return std::shared_lock(mutex_);
@@ -50,6 +51,8 @@ class ReplicatedState {
   const PermitTable& get_permits() const { return permits_; }
   const SupernodePool& get_pool() const { return pool_; }
   const LoginTimes& get_login_times() const { return login_times_; }
+  /// The thread of apply_entry needs no lock for it.
+  const SuspensionState& get_suspension() const { return suspension_; }
   Revision get_revision() const { return revision_; }
 
   std::uint32_t get_epoch_floor() const { return epoch_floor_; }
@@ -100,6 +103,7 @@ class ReplicatedState {
   TakeoverTable takeovers_;
   const std::uint32_t epoch_floor_;
   const VersionOffsets version_offsets_;
+  SuspensionState suspension_;
 
   std::uint32_t replica_index_;
   LogClock clock_;

@@ -25,6 +25,7 @@ enum class KeyPrefix : std::uint8_t {
   login_time = 'l',
   pool_snapshot = 'p',
   session_record = queue_key_prefix,
+  service_suspension = 'z',
 };
 
 /// A prefix and a big-endian number, so that keys sort as their numbers do.

@@ -108,14 +108,28 @@ class ClientService final : private ReplicatedLog, private LogFollower::Sink {
     modify_store_status([&](auto& status) { checker_.describe_comparison(status); });
     const ReplicaConfig latest_config = service_.config.load();
     core_.admission.set_tier_capacity(latest_config.sign_in_capacity);
+    const SuspensionState suspension = exchange_suspension(now);
     DirectoryStatistics statistics = core_.proposer.get_statistics();
     statistics.apply_duration_us = apply_duration_us_;
     for (FrontEndLoop& front_end : front_ends_) {
       statistics = statistics + front_end.get_statistics();
       front_end.post_refresh(latest_config.policy);
     }
-    service_.report.store({core_.get_status(now), statistics, core_.telemetry.get_totals()});
+    service_.report.store(
+        {core_.get_status(now), statistics, core_.telemetry.get_totals(), suspension});
     report_timer_.set_deadline(now + report_interval);
+  }
+
+  SuspensionState exchange_suspension(TimePoint now) {
+    auto lock = core_.state.lock_for_reading();
+    const SuspensionState suspension = core_.state.get_suspension();
+    lock.unlock();
+    if (const auto request = service_.suspension_request.load();
+        request && request->id != suspension.request_id) {
+      core_.proposer.propose_command(
+          now, make_suspension_command(suspension.sequence, request->is_suspended, request->id));
+    }
+    return suspension;
   }
 
   void update_keys(const recovery::ClusterView& view) {

@@ -24,7 +24,8 @@ void write_signed_history(const std::filesystem::path& runtime_directory, ByteVi
   write_record_file(runtime_directory / file_name, stored);
 }
 
-void update_history_fence(const recovery::ClusterView& view, HistoryFence& fence) {
+void update_history_fence(const recovery::ClusterView& view, const SuspensionState& suspension,
+                          HistoryFence& fence) {
   for (const std::uint32_t index : recovery::list_indexes(view.get_reachable_replicas())) {
     fence.add_history(as_byte_view(view.statuses[index]->signed_history()));
   }
@@ -42,25 +43,17 @@ void update_history_fence(const recovery::ClusterView& view, HistoryFence& fence
       !own.member().has_leader() &&
       network::parse_history(signed_form).value_or(overlay::History()).get_version() >
           fence.get_signed_history().get_version();
-  fence.set_log_history(recovery::get_log_history(generation), !generation.has_configuration() ||
-                                                                   is_unpublished ||
-                                                                   awaits_resizing_restore(view));
+  fence.set_log_history(recovery::get_log_history(generation),
+                        !generation.has_configuration() || is_unpublished ||
+                            awaits_resizing_restore(own, suspension));
 }
 
-bool awaits_resizing_restore(const recovery::ClusterView& view) {
-  const recovery::ReplicaStatus& own = view.get_own_status();
-  const recovery::Generation& generation = own.member().generation();
-  const std::uint32_t replica_count = generation.configuration().replica_count();
-  if (replica_count <= 1) {
-    return replica_count == 1 && own.target_replica_count() != 1;
-  }
-  // The target of a removal is only in memory, so a replica that has started since lacks it.
-  return own.target_replica_count() == 1 ||
-         std::ranges::any_of(view.statuses, [&](const auto& status) {
-           return status && status->target_replica_count() == 1 &&
-                  status->peer_addresses_size() > 1 &&
-                  status->member().generation().id() == generation.id();
-         });
+bool awaits_resizing_restore(const recovery::ReplicaStatus& own,
+                             const SuspensionState& suspension) {
+  // The second case includes a data_dir that was rolled back to before the growth.
+  return suspension.is_suspended ||
+         (own.member().generation().configuration().replica_count() == 1 &&
+          own.target_replica_count() != 1);
 }
 
 }  // namespace cedarline::directory

@@ -1,14 +1,12 @@
 #include "directory/replica/history_signer.hpp"
 
-#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
 #include "base/result.hpp"
 #include "config/network_file.hpp"
-#include "config/values.hpp"
-#include "directory/recovery/history.hpp"
+#include "directory/replica/history_grant.hpp"
 #include "directory/replica/history_keeper.hpp"
-#include "directory/replica/origin.hpp"
+#include "directory/replica/key_file.hpp"
 #include "directory/replica/signing_key.hpp"
 #include "protocol/network/signed_history.hpp"
 #include "status/status_query.hpp"
@@ -21,15 +19,10 @@ namespace fs = std::filesystem;
 constexpr Duration status_timeout = 300ms;
 
 bool has_serving_replica(const ReplicaConfig& config) {
-  const std::uint64_t network_id = load_network_id(config.key_directory);
-  return std::ranges::any_of(
-      status::query_network_status(config::load_unresolved_network_file(config.network_file),
-                                   status_timeout)
-          .replicas,
-      [&](const status::ReplicaReport& report) {
-        return report.status && report.status->is_serving &&
-               !recovery::is_foreign(report.status->network_id, network_id);
-      });
+  return status::query_network_status(config::load_unresolved_network_file(config.network_file),
+                                      status_timeout,
+                                      load_key_file(config.key_directory).root_secret)
+             .serving_replica_count > 0;
 }
 
 }  // namespace
@@ -46,11 +39,8 @@ HistorySigner::HistorySigner(const fs::path& config_file, const ReplicaConfig& c
                                               read_signed_history(config.runtime_directory));
   stored_version_ = std::max(network_.history.get_version(), stored ? stored->get_version() : 0);
   if (!options.signed_history.empty()) {
-    const absl::string_view text = absl::StripAsciiWhitespace(options.signed_history);
-    Bytes bytes(text.size() / 2);
-    if (config::parse_hex({text.data(), text.size()}, bytes)) {
-      given_history_ = network::verify_history(suite, network_.signing_key, bytes);
-    }
+    given_history_ = verify_history_grant(network_.signing_key, options.signed_history,
+                                          config.runtime_directory);
     if (!given_history_) {
       throw InputError(fmt::format(
           "--history: expected the output of `cedarline sign-history` for the signing_key of {}",
@@ -63,7 +53,8 @@ HistorySigner::HistorySigner(const fs::path& config_file, const ReplicaConfig& c
   } else if (epoch_floor_ == 0) {
     throw InputError(fmt::format(
         "{} does not exist, and a new history needs the signing key: pass --signing-key, or run "
-        "`cedarline sign-history` where that key is, and pass its output as --history",
+        "`cedarline request-history` here and `cedarline sign-history` where that key is, and pass "
+        "its output as --history",
         key_path_.string()));
   } else if (stored_version_ != 0) {
     throw InputError(
@@ -118,6 +109,11 @@ void HistorySigner::record_history(const overlay::History& history) const {
   }
 }
 
+std::string HistorySigner::format_grant(const overlay::History& history,
+                                        std::span<const std::string> nonces) const {
+  return format_history_grant(keys_.value(), network_, history, nonces);
+}
+
 overlay::History HistorySigner::take_given_history(std::uint32_t previous_version,
                                                    std::uint32_t replica_count) const {
   overlay::History history = given_history_.value_or(
@@ -140,7 +136,13 @@ overlay::History HistorySigner::sign_history(std::uint32_t number,
 }
 
 std::string sign_next_history(const fs::path& config_file, const HistoryOptions& options,
-                              std::uint32_t replica_count) {
+                              std::uint32_t replica_count, std::span<const std::string> nonces) {
+  if (nonces.empty() && options.epoch_floor == 0) {
+    throw InputError(
+        "--nonce is required: run `cedarline request-history` on each host that will use the "
+        "history, and pass every output");
+  }
+  check_history_nonces(nonces);
   const ReplicaConfig config = load_replica_config(config_file);
   const HistorySigner signer(
       config_file, config,
@@ -152,7 +154,7 @@ std::string sign_next_history(const fs::path& config_file, const HistoryOptions&
   const overlay::History history =
       signer.draw_history(0, replica_count != 0 ? replica_count : config.peer_addresses.size());
   signer.record_history(history);
-  return config::format_hex(history.signed_form);
+  return signer.format_grant(history, nonces);
 }
 
 }  // namespace cedarline::directory

@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <optional>
+#include <span>
 #include <string>
 
 #include "directory/replica/history_ledger.hpp"
@@ -44,6 +45,9 @@ class HistorySigner {
                               std::uint32_t backup_id, std::uint32_t repeated_number) const;
   /// Notes in the ledger that `history` is in force.
   void record_history(const overlay::History& history) const;
+  /// Needs the signing key. See history_grant.hpp.
+  std::string format_grant(const overlay::History& history,
+                           std::span<const std::string> nonces) const;
 
  private:
   overlay::History take_given_history(std::uint32_t previous_version,
@@ -61,8 +65,10 @@ class HistorySigner {
 };
 
 /// Returns the text for HistoryOptions::signed_history. A `replica_count` of 0 stands for the last
-/// signed one, or else the number of peer addresses.
+/// signed one, or else the number of peer addresses. Only a call that records an epoch_floor in the
+/// ledger may lack `nonces`.
 std::string sign_next_history(const std::filesystem::path& config_file,
-                              const HistoryOptions& options, std::uint32_t replica_count);
+                              const HistoryOptions& options, std::uint32_t replica_count,
+                              std::span<const std::string> nonces);
 
 }  // namespace cedarline::directory

@@ -157,7 +157,7 @@ ReplicaHealth assess_health(const ReplicaState& state, const ServiceState& servi
     health.state = fmt::format(
         "fenced: its data is of history {}, but the operator has signed history {}",
         fence.get_log_history().get_version(), fence.get_signed_history().get_version());
-  } else if (allows_backup && awaits_resizing_restore(state.get_view())) {
+  } else if (allows_backup && awaits_resizing_restore(own, service.report.load().suspension)) {
     health.state = "waiting for `backup` and `restore`: the count changes from or to one replica";
   } else if (store.is_lagging()) {
     health.state = "lagging behind a majority: redirecting its clients";

@@ -8,11 +8,9 @@
 
 #include "config/network_file.hpp"
 #include "config/values.hpp"
-#include "directory/recovery/history.hpp"
 #include "directory/replica/history_keeper.hpp"
 #include "directory/replica/history_ledger.hpp"
 #include "directory/replica/key_file.hpp"
-#include "directory/replica/origin.hpp"
 #include "directory/replica/replica_config.hpp"
 #include "protocol/network/signed_history.hpp"
 #include "protocol/network/signed_network.hpp"
@@ -64,15 +62,18 @@ void replace_replicas(const std::vector<std::string>& replicas, overlay::Network
   }
 }
 
-bool is_own_replica(const status::ReplicaReport& report, const ReplicaConfig& config) {
-  return report.status &&
-         !recovery::is_foreign(report.status->network_id, load_network_id(config.key_directory));
+/// Only a replica of this network can make a report have a status.
+std::vector<status::ReplicaReport> query_own_replicas(const overlay::NetworkConfig& network,
+                                                      const ReplicaConfig& config) {
+  return status::query_network_status(network, status::default_query_timeout,
+                                      load_key_file(config.key_directory).root_secret)
+      .replicas;
 }
 
 /// Release 0.1 did not need the addresses in a replica's network file, so they may be outdated.
 void check_replicas_answer(const overlay::NetworkConfig& network, const ReplicaConfig& config) {
-  for (const status::ReplicaReport& report : status::query_network_status(network).replicas) {
-    if (!is_own_replica(report, config)) {
+  for (const status::ReplicaReport& report : query_own_replicas(network, config)) {
+    if (!report.status) {
       throw InputError(
           fmt::format("{} lists {}, where no replica answers for this network; give the present "
                       "address of every replica with "
@@ -84,8 +85,8 @@ void check_replicas_answer(const overlay::NetworkConfig& network, const ReplicaC
 }
 
 bool has_answering_replica(const overlay::NetworkConfig& network, const ReplicaConfig& config) {
-  return std::ranges::any_of(status::query_network_status(network).replicas,
-                             [&](const auto& report) { return is_own_replica(report, config); });
+  return std::ranges::any_of(query_own_replicas(network, config),
+                             [&](const auto& report) { return report.status.has_value(); });
 }
 
 /// Clients that lose every running replica cannot fetch a correction.
@@ -106,14 +107,15 @@ void check_address_change(const overlay::NetworkConfig& network, const ReplicaCo
 
 /// Returns the newest history under which a majority serves. One that `restore` has only staged, or
 /// a resize that has not committed, must stop no replica. Throws InputError if `ledger` lacks the
-/// only such history: status replies are not authenticated, so the operator must confirm it.
+/// only such history: its machines may have been restored by mistake, so the operator must confirm
+/// it.
 overlay::History find_serving_history(const overlay::NetworkConfig& network,
                                       const ReplicaConfig& config, const HistoryLedger& ledger) {
   std::map<std::uint32_t, std::set<std::uint32_t>> replica_indexes_by_version;
   overlay::History newest;
   std::uint32_t unknown_number = 0;
-  for (const status::ReplicaReport& report : status::query_network_status(network).replicas) {
-    if (!is_own_replica(report, config) || !report.status->is_serving) {
+  for (const status::ReplicaReport& report : query_own_replicas(network, config)) {
+    if (!report.status || !report.status->is_serving) {
       continue;
     }
     const overlay::History history{report.status->history_number, report.status->resize_count,
@@ -251,8 +253,8 @@ std::uint32_t confirm_network(const fs::path& config_file, Duration timeout) {
     std::set<std::uint32_t> current_indexes;
     // The operator's copy of peer_addresses may predate a resize.
     std::size_t replica_count = 0;
-    for (const status::ReplicaReport& report : status::query_network_status(network).replicas) {
-      if (is_own_replica(report, config)) {
+    for (const status::ReplicaReport& report : query_own_replicas(network, config)) {
+      if (report.status) {
         replica_count = std::max<std::size_t>(replica_count, report.status->replica_count);
         if (report.status->network_serial >= network.serial) {
           current_indexes.insert(report.status->replica_index);

@@ -15,7 +15,9 @@ constexpr Duration refresh_interval = 100ms;
 void Redirector::handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram) {
   refresh_view(now);
   if (const auto nonce = parse_status_request(datagram)) {
-    transport_.send(source, encode_status_reply(*nonce, status_));
+    transport_.send(source,
+                    append_status_tag(crypto::get_sodium_suite(), service_.keys.load()->root_secret,
+                                      encode_status_reply(*nonce, status_)));
     return;
   }
   if (service_.history_fence->try_handle_request(now, source, datagram, transport_)) {

@@ -13,6 +13,7 @@
 #include "directory/replica/origin.hpp"
 #include "directory/replica/peer_resolver.hpp"
 #include "directory/replica/runtime_directory.hpp"
+#include "directory/replica/suspension_request.hpp"
 #include "directory/replica/system_store_io.hpp"
 #include "directory/supervisor/control_server.hpp"
 #include "directory/supervisor/event_log.hpp"
@@ -78,7 +79,8 @@ class Replica {
     service_.reported_keys = stored_key_reports_.list_reports(state_.network_id);
     peer_resolver_.set_addresses(config.peer_addresses);
     clean_up_disk();
-    control_server_.emplace(state_, std::bind_front(&Replica::handle_resize, this));
+    control_server_.emplace(state_, std::bind_front(&Replica::handle_resize, this),
+                            std::bind_front(commit_suspension, std::ref(service_)));
     log_event("replica_started", {{"replica", config.index}});
     maintenance_timer_.set_deadline(runtime::read_boot_clock());
     store_thread_ = start_repeating_thread(
@@ -129,7 +131,7 @@ class Replica {
 
   void update_history() {
     HistoryFence& fence = *service_.history_fence;
-    update_history_fence(state_.get_view(), fence);
+    update_history_fence(state_.get_view(), service_.report.load().suspension, fence);
     state_.signed_history.store(
         std::string(as_string_view(fence.get_signed_history().signed_form)));
     state_.is_fenced = !fence.get_serving_version();

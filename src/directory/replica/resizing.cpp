@@ -50,12 +50,22 @@ void check_procedure(std::uint32_t replica_count, std::uint32_t next_count, bool
   }
 }
 
-void wait_until_fenced(const ReplicaConfig& config) {
-  const auto is_fenced = [](const recovery::ClusterView& view) {
-    return std::ranges::all_of(view.statuses,
-                               [](const auto& status) { return !status || status->is_fenced(); });
+/// Returns once the log has committed the change, through any replica that follows it.
+void set_service_suspended(const ReplicaConfig& config, bool is_suspended) {
+  rpc::SuspendServiceRequest request;
+  request.set_is_suspended(is_suspended);
+  const auto try_commit = [&](const recovery::ClusterView& view) {
+    return std::ranges::any_of(recovery::list_active_voters(view), [&](std::uint32_t index) {
+      try {
+        connect_to_replica(config, index)
+            .call_method(&ControlClient::Stub::SuspendService, request, 2 * first_call_timeout);
+        return true;
+      } catch (const rpc::RpcError&) {
+        return false;
+      }
+    });
   };
-  wait_for_view(config, is_fenced, "a replica still serves: repeat the command");
+  wait_for_view(config, try_commit, "no replica has confirmed the change: repeat the command");
 }
 
 void send_request(const ReplicaConfig& config, recovery::ReplicaSet replicas,
@@ -113,12 +123,12 @@ std::vector<fs::path> add_replicas(const fs::path& config_file,
     request.add_added_peer_addresses(
         config::format_named_address(replica.peer_addresses[replica.index]));
   }
-  send_request(resolved_config, recovery::make_replica_range(previous_count), request);
   if (is_for_restore) {
     ReplicaConfig serving_config = resolved_config;
     serving_config.peer_addresses.resize(previous_count);
-    wait_until_fenced(serving_config);
+    set_service_suspended(serving_config, true);
   }
+  send_request(resolved_config, recovery::make_replica_range(previous_count), request);
   // Only now may they start: the count can rise without a replica that lacks their addresses.
   return install_added_replica_files(added);
 }
@@ -140,6 +150,10 @@ void remove_replicas(const fs::path& config_file, std::uint32_t remaining_count,
           index));
     }
   }
+  if (is_for_restore) {
+    set_service_suspended(config, true);
+    return;
+  }
   const recovery::ReplicaSet remaining = recovery::make_replica_range(remaining_count);
 
   // A formation needs the leaving replicas, and so their addresses, until the change is stored.
@@ -147,10 +161,6 @@ void remove_replicas(const fs::path& config_file, std::uint32_t remaining_count,
   request.set_replica_count(remaining_count);
   request.set_keeps_peer_addresses(true);
   send_request(config, view.get_reachable_replicas(), request);
-  if (is_for_restore) {
-    wait_until_fenced(config);
-    return;
-  }
   const auto is_stored = [&](const recovery::ClusterView& current) {
     repeat_request_after_restart(config, current, request);
     return std::ranges::all_of(recovery::list_indexes(remaining), [&](std::uint32_t index) {
@@ -164,6 +174,9 @@ void remove_replicas(const fs::path& config_file, std::uint32_t remaining_count,
                 "no replica, and repeat the command");
   request.set_keeps_peer_addresses(false);
   send_request(config, remaining, request);
+  if (remaining_count == get_replica_count(view)) {
+    set_service_suspended(config, false);
+  }
 }
 
 }  // namespace cedarline::directory

@@ -32,8 +32,11 @@ Status run_handler(const Handler& handler) {
 
 class ControlService final : public rpc::ControlV1::Service {
  public:
-  ControlService(ReplicaState& state, ControlServer::ResizeHandler handle_resize)
-      : state_(state), handle_resize_(std::move(handle_resize)) {}
+  ControlService(ReplicaState& state, ControlServer::ResizeHandler handle_resize,
+                 ControlServer::SuspensionHandler handle_suspension)
+      : state_(state),
+        handle_resize_(std::move(handle_resize)),
+        handle_suspension_(std::move(handle_suspension)) {}
 
   Status GetStatus(ServerContext*, const rpc::StatusRequest* request,
                    recovery::ReplicaStatus* response) override {
@@ -112,6 +115,11 @@ class ControlService final : public rpc::ControlV1::Service {
     return run_handler([&] { handle_resize_(*request); });
   }
 
+  Status SuspendService(ServerContext*, const rpc::SuspendServiceRequest* request,
+                        rpc::Empty*) override {
+    return run_handler([&] { handle_suspension_(request->is_suspended()); });
+  }
+
   Status AppendBatches(ServerContext*, grpc::ServerReader<rpc::ScheduledBatch>* stream,
                        rpc::Empty*) override {
     for (rpc::ScheduledBatch batch; stream->Read(&batch);) {
@@ -123,12 +131,15 @@ class ControlService final : public rpc::ControlV1::Service {
  private:
   ReplicaState& state_;
   ControlServer::ResizeHandler handle_resize_;
+  ControlServer::SuspensionHandler handle_suspension_;
 };
 
 }  // namespace
 
-ControlServer::ControlServer(ReplicaState& state, ResizeHandler handle_resize)
-    : service_(std::make_unique<ControlService>(state, std::move(handle_resize))) {
+ControlServer::ControlServer(ReplicaState& state, ResizeHandler handle_resize,
+                             SuspensionHandler handle_suspension)
+    : service_(std::make_unique<ControlService>(state, std::move(handle_resize),
+                                                std::move(handle_suspension))) {
   grpc::ServerBuilder builder;
   acceptor_ = builder.experimental().AddExternalConnectionAcceptor(
       grpc::ServerBuilder::experimental_type::ExternalConnectionType::FROM_FD,

@@ -14,11 +14,13 @@ namespace cedarline::directory {
 /// Serves rpc/control.proto on the peer address, to holders of a replica certificate.
 class ControlServer {
  public:
-  /// Called on any thread. It may throw.
+  /// Each is called on any thread, and may throw.
   using ResizeHandler = std::function<void(const rpc::ResizeRequest&)>;
+  using SuspensionHandler = std::function<void(bool is_suspended)>;
 
   /// Throws InputError if the address cannot be bound.
-  ControlServer(ReplicaState& state, ResizeHandler handle_resize);
+  ControlServer(ReplicaState& state, ResizeHandler handle_resize,
+                SuspensionHandler handle_suspension);
   ~ControlServer();
 
  private:

@@ -7,7 +7,15 @@ namespace cedarline::directory {
 namespace {
 
 /// Leaves room for fields that a later version appends to the reply.
-constexpr std::size_t status_request_size = 128;
+constexpr std::size_t status_request_size = 256;
+
+using StatusTag = ByteArray<16>;
+
+StatusTag compute_status_tag(const crypto::Suite& suite, const crypto::Key& root_secret,
+                             ByteView fields) {
+  const crypto::Key key = suite.derive_key(root_secret, "status reply", fields);
+  return wire::Reader(key).read<StatusTag>();
+}
 
 }  // namespace
 
@@ -92,6 +100,20 @@ std::optional<ReplicaStatus> parse_status_reply(ByteView datagram, std::uint64_t
   status.evicted_supernode_count = extension.read<std::uint32_t>();
   status.loopback_supernode_count = extension.read<std::uint32_t>();
   return reader.is_valid() && nonce == expected_nonce ? std::optional(status) : std::nullopt;
+}
+
+Bytes append_status_tag(const crypto::Suite& suite, const crypto::Key& root_secret, Bytes reply) {
+  const StatusTag tag = compute_status_tag(suite, root_secret, reply);
+  reply.insert(reply.end(), tag.begin(), tag.end());
+  return reply;
+}
+
+bool has_valid_status_tag(const crypto::Suite& suite, const crypto::Key& root_secret,
+                          ByteView reply) {
+  return reply.size() > sizeof(StatusTag) &&
+         crypto::are_secrets_equal(
+             reply.last(sizeof(StatusTag)),
+             compute_status_tag(suite, root_secret, reply.first(reply.size() - sizeof(StatusTag))));
 }
 
 }  // namespace cedarline::directory

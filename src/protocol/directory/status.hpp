@@ -1,4 +1,5 @@
-// The unauthenticated query behind `cedarline status`, sent to a replica's client address.
+// The query behind `cedarline status`, sent to a replica's client address. Anyone may ask, but only
+// a holder of the directory's key file can verify the reply.
 #pragma once
 
 #include <cstdint>
@@ -6,6 +7,7 @@
 
 #include "base/bytes.hpp"
 #include "base/time.hpp"
+#include "crypto/suite.hpp"
 #include "protocol/directory/recovery_advice.hpp"
 
 namespace cedarline::directory {
@@ -81,5 +83,10 @@ std::optional<std::uint64_t> parse_status_request(ByteView datagram);
 
 Bytes encode_status_reply(std::uint64_t nonce, const ReplicaStatus& status);
 std::optional<ReplicaStatus> parse_status_reply(ByteView datagram, std::uint64_t expected_nonce);
+
+/// Returns `reply` with an authentication tag as its last field.
+Bytes append_status_tag(const crypto::Suite& suite, const crypto::Key& root_secret, Bytes reply);
+bool has_valid_status_tag(const crypto::Suite& suite, const crypto::Key& root_secret,
+                          ByteView reply);
 
 }  // namespace cedarline::directory

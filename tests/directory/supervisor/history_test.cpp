@@ -775,6 +775,16 @@ TEST_F(HistoryOfThreeTest, ResumedVoterDoesNotUndoTheRestoreOfAMajority) {
   }
 }
 
+// Replicas 0 and 1 see exactly what they see in OneRestoredDiskCountsAsEmpty.
+TEST_F(HistoryOfThreeTest, ExpectedFailureRestoreOfAStoppedNonparticipantCounts) {
+  const StoreState backup = run_service({0, 1, 2});
+  remove_absent_replica(2);
+  tier.kill_replica(0);
+  commands.restore_backup(1, backup);
+  commands.restore_backup(2, backup);
+  expect_wait({0, 1}, "");
+}
+
 TEST_F(HistoryOfThreeTest, RestoreThatLeftOnlyAStoreOnOneReplicaAddsTheLossMarker) {
   const StoreState backup = run_service({0, 1, 2});
   for (const std::uint32_t index : {0, 1, 2}) {
