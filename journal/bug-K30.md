@@ -13,12 +13,12 @@ its NAT or tunnel, which [an earlier version did](login-order.md#wrong-passwords
 address without a wrong guess of its own gives a botnet a guess for each address, with no bound for the account. The
 first remedy fails `WrongPasswordsOfOthersAtOneAddressRefuseNoUser`. Enrolled devices resume regardless.
 
-**Test.** The two expected failures of `PasswordGuessingTest`.
+**Test.** The two expected failures of `guess_limiter_test.cpp`.
 
 ## Outcome
 
 The account's limit no longer applies to an IP from which that account has signed in or resumed at this replica (`KnownSources`). That IP keeps its own limit.
-Guesses from elsewhere so delay only a sign-in from a new network, or at a replica that has not seen the account since its start. `PasswordGuessingTest` replaces the two expected failures.
+Guesses from elsewhere so delay only a sign-in from a new network, or at a replica that has not seen the account since its start. The two expected failures were deleted with that change, although it closed neither. They are back, as `PasswordSprayingTest` and in `PasswordGuessingTest`.
 
 **Rejected, by reasoning: a proof-of-work puzzle past the limit.** A guess already costs its sender an Argon2id hash. A puzzle that a replica can verify cheaply is solved about a thousand times
 faster on a graphics card than on a user's machine. At a difficulty that users can pay, it lifts the account's bound on guesses; at a higher one it is a refusal.

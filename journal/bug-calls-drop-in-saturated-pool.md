@@ -78,5 +78,6 @@ A full relay now demands [the low rate](low-rate.md) of as few calls as it must,
 | Without the reserve | 1.5, 3.0, 3.5% | 0.28, 0.36, 0.28% | 124, 145, 142 s |
 | With uplink kept for [a backlog of presence](bug-K16.md), and other changes | **6.8**, **11.0**, 5.0% | 0.38, 0.59, 0.37% | 35, 47, 36 s |
 
-**Open, by calculation.** If one supernode has over 78% of a full pool's uplink, the others cannot carry its calls even at the low rate.
-The expected failure for an uneven pool was deleted with the reserve, and no test replaces it.
+**Open.** By calculation, if one supernode has over 78% of a full pool's uplink, the others cannot carry its calls even at the low rate.
+`UnevenPoolTest` fills a pool of four with calls and removes its largest supernode. At 50% and 75% of the uplink no call drops; the reserve had covered only the first.
+At 85%, 42 of 124 ends lose their call, which is the expected failure.

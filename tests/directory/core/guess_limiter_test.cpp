@@ -1,6 +1,7 @@
 // Wrong passwords from many addresses, against a user who signs in with the right one.
 #include <gtest/gtest.h>
 
+#include "directory/core/rate_limits.hpp"
 #include "harness/engine/model_suite.hpp"
 #include "support/directory_world.hpp"
 
@@ -45,6 +46,23 @@ TEST_F(PasswordGuessingTest, KnownAddressKeepsItsOwnLimit) {
               ErrorCode::wrong_password);
   }
   EXPECT_EQ(get_error_code(guesser.run_command(make_sign_in("ann"))), ErrorCode::rate_limited);
+}
+
+// journal/bug-K30.md
+TEST(PasswordSprayingTest, ExpectedFailureOneAddressCannotGuessAtAnyNumberOfAccounts) {
+  constexpr TimePoint now{1h};
+  constexpr std::uint32_t ip = 1;
+  directory::GuessLimiter limiter;
+  for (std::uint64_t other_user = 2; other_user < 10'000; ++other_user) {
+    limiter.count_wrong_guess(now, UserId{other_user}, ip);
+  }
+  EXPECT_TRUE(limiter.find_retry_after(now, UserId{1}, ip));
+}
+
+TEST_F(PasswordGuessingTest, ExpectedFailureGuessesFromOtherAddressesDelayNoSignInFromANewOne) {
+  add_signed_in_device("ann");
+  exhaust_account_limit();
+  EXPECT_FALSE(add_device().run_command(make_sign_in("ann")).error);
 }
 
 }  // namespace

@@ -243,35 +243,45 @@ TEST_F(RelayTest, CallThatCannotLowerItsRateRegainsTheFullRateFromOneThatCan) {
   expect_limited_call(1);
 }
 
-TEST_F(RelayTest, SmallerUplinkDemandsTheLowRateOfAsFewCallsAsPossible) {
-  for (std::uint8_t index = 0; index < 3; ++index) {
-    ASSERT_TRUE(reserve_relay(owner, {index}));
-    start_call(index);
+struct SmallerUplinkTest : RelayTest {
+  /// Three calls keep sending at the full rate while the uplink falls to `uplink_kbps`.
+  void expect_full_rate_calls(std::uint32_t uplink_kbps, std::uint8_t full_rate_count) {
+    for (std::uint8_t index = 0; index < 3; ++index) {
+      ASSERT_TRUE(reserve_relay(owner, {index}));
+      start_call(index);
+    }
+    world.config.supernode.uplink_kbps = uplink_kbps;
+    send_data(owner.host.address, Side::owner, {0});
+    EXPECT_EQ(count_received(guest_address, MediaType::draining), 3 - full_rate_count);
+    EXPECT_EQ(count_received(owner.host.address, MediaType::draining), 3 - full_rate_count);
+    count_forwarded_frames(1s);
+    const std::array frame_counts = count_forwarded_frames(4s);
+    for (std::uint8_t index = 0; index < 3; ++index) {
+      // The low rate's allowance is 19 of these packets a second, and that of probes is 5.
+      EXPECT_GE(frame_counts[index], index < full_rate_count ? 200 : 4 * 19) << +index;
+      EXPECT_LE(frame_counts[index], index < full_rate_count ? 200 : 4 * (19 + 5)) << +index;
+    }
   }
-  const auto count_forwarded_frames = [&](std::uint8_t index) {
-    received.clear();
-    for (int frame = 0; frame < 25; ++frame) {
-      send_data(owner.host.address, Side::owner, {index});
+
+  std::array<std::ptrdiff_t, 3> count_forwarded_frames(Duration duration) {
+    std::array<std::ptrdiff_t, 3> frame_counts{};
+    for (const TimePoint end = network.now + duration; network.now < end;) {
+      for (std::uint8_t index = 0; index < 3; ++index) {
+        received.clear();
+        send_data(owner.host.address, Side::owner, {index});
+        frame_counts[index] += count_received(guest_address, MediaType::packet);
+      }
       network.run_for(audio_frame_interval);
     }
-    return count_received(guest_address, MediaType::packet);
-  };
-  world.config.supernode.uplink_kbps = 390;
-  send_data(owner.host.address, Side::owner, {0});
-  EXPECT_EQ(count_received(guest_address, MediaType::draining), 1);
-  EXPECT_EQ(count_received(owner.host.address, MediaType::draining), 1);
-  std::vector<std::ptrdiff_t> frame_counts(3);
-  for (int round = 0; round < 4; ++round) {
-    for (std::uint8_t index = 0; index < 3; ++index) {
-      frame_counts[index] += count_forwarded_frames(index);
-    }
+    return frame_counts;
   }
-  EXPECT_EQ(frame_counts[0], 100);
-  EXPECT_EQ(frame_counts[1], 100);
-  // The allowance of the low rate is 19 of these packets in each period.
-  EXPECT_GE(frame_counts[2], 4 * 19);
-  EXPECT_LT(frame_counts[2], 100);
-}
+};
+
+// A call takes 135 kbit/s, or 30 at the low rate. Calls may take 306 of these 390.
+TEST_F(SmallerUplinkTest, LimitsOneCallIfTwoFitBesideIt) { expect_full_rate_calls(390, 2); }
+
+// Of these 360, they may take 282: two at the full rate would end the third.
+TEST_F(SmallerUplinkTest, LimitsTwoCallsRatherThanEndingOne) { expect_full_rate_calls(360, 1); }
 
 TEST_F(RelayTest, CopiesOfAudioOnAStandbyYieldToQueuedControlTraffic) {
   link::UplinkScheduler uplink(network.add_host({9, 1}), 5000);

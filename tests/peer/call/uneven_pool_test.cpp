@@ -1,0 +1,100 @@
+// Calls in a full pool of four supernodes, of which one has most of the uplink and is lost.
+#include <list>
+
+#include "link/uplink_scheduler.hpp"
+#include "peer/call/call_fixture.hpp"
+
+namespace cedarline::test {
+namespace {
+
+struct UnevenPoolTest : CallTest {
+  static constexpr std::uint32_t small_uplink_kbps = 540;
+  static constexpr std::uint32_t pool_size = 4;
+
+  UnevenPoolTest() {
+    follows_rate = true;
+    world.config.supernode.uplink_kbps = small_uplink_kbps;
+    world.supernode_addresses.resize(pool_size);
+    supernodes.erase(supernodes.find(get_supernode_address(pool_size)), supernodes.end());
+    for (auto& [address, supernode] : supernodes) {
+      supernode.relay.set_pool_exhausted(true);
+      supernode.relay.set_pool_utilization(1);
+    }
+  }
+
+  /// Every client is attached to the large supernode, and to two of the others.
+  CallClient& add_client() {
+    const auto index = static_cast<std::uint32_t>(clients.size());
+    CallClient& client = clients.emplace_back(
+        world, Address{10 + index % 80, static_cast<std::uint16_t>(1 + index / 80)},
+        "user" + std::to_string(index));
+    client.sign_in({get_supernode_address(0), get_supernode_address(1 + index % 3),
+                    get_supernode_address(1 + (index + 1) % 3)});
+    client.publish_location();
+    return client;
+  }
+
+  bool try_add_call() {
+    CallClient& dialer = add_client();
+    CallClient& answerer = add_client();
+    stream_all_calls(500ms);
+    const CallId id{clients.size()};
+    const CommandId dial =
+        dialer.send_command({.kind = CommandKind::call, .user = answerer.name, .call_id = id});
+    while (!dialer.replies.contains(dial)) {
+      stream_all_calls(100ms);
+    }
+    if (dialer.replies.at(dial).error) {
+      return false;
+    }
+    answerer.send_command({.kind = CommandKind::answer, .call_id = id});
+    connected_ends.insert(connected_ends.end(), {{&dialer, id}, {&answerer, id}});
+    return true;
+  }
+
+  void stream_all_calls(Duration duration) {
+    for (const TimePoint end = network.now + duration; network.now < end;) {
+      for (const auto& [client, id] : connected_ends) {
+        send_frame(*client, as_byte_view(audio_text), id);
+      }
+      network.run_for(audio_frame_interval);
+    }
+  }
+
+  /// Fills the pool with calls, and then removes the supernode that has `share` of its uplink.
+  void expect_calls_to_survive_loss(double share) {
+    const double pool_kbps = (pool_size - 1) * small_uplink_kbps / (1 - share);
+    large_uplink.set_uplink_kbps(static_cast<std::uint32_t>(share * pool_kbps));
+    supernodes.at(get_supernode_address(0)).context.uplink = &large_uplink;
+    while (try_add_call()) {
+    }
+    // Calls of 135 kbit/s hold over 70% of the pool.
+    ASSERT_GT(135 * connected_ends.size() / 2, 0.7 * pool_kbps);
+    supernodes.erase(get_supernode_address(0));
+    stream_all_calls(25s);
+    const auto is_dropped = [](const auto& end) {
+      return end.first->find_event(EventKind::call_ended) != nullptr ||
+             end.first->get_audio_gap_max() >= 10s;
+    };
+    EXPECT_EQ(std::ranges::count_if(connected_ends, is_dropped), 0)
+        << "of " << connected_ends.size() << " ends";
+  }
+
+  link::UplinkScheduler large_uplink{network.add_host({9, 1}), small_uplink_kbps};
+  std::list<CallClient> clients;
+  std::vector<std::pair<CallClient*, CallId>> connected_ends;
+};
+
+TEST_F(UnevenPoolTest, CallsSurviveTheLossOfHalfOfTheUplink) { expect_calls_to_survive_loss(0.5); }
+
+TEST_F(UnevenPoolTest, CallsSurviveTheLossOfThreeQuartersOfTheUplink) {
+  expect_calls_to_survive_loss(0.75);
+}
+
+// journal/bug-calls-drop-in-saturated-pool.md
+TEST_F(UnevenPoolTest, ExpectedFailureCallsSurviveTheLossOfMostOfTheUplink) {
+  expect_calls_to_survive_loss(0.85);
+}
+
+}  // namespace
+}  // namespace cedarline::test
