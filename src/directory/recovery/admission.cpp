@@ -11,15 +11,13 @@ std::uint32_t Membership::count_voters() const {
 bool may_remove_voter(const Membership& membership, const ClusterView& view) {
   const std::uint32_t replica_count = membership.configuration.replica_count();
   const ReplicaSet participants(membership.configuration.participants());
-  const auto knows_count = [&](std::uint32_t index) {
-    const ReplicaStatus* const status = view.find_status(index);
-    return status != nullptr && status->member().role() == ROLE_VOTER &&
-           status->member().generation().configuration().replica_count() <= replica_count;
-  };
-  return membership.has_spare_voter() &&
-         ((participants >> replica_count).none() ||
-          2 * std::ranges::count_if(list_indexes(participants), knows_count) >
-              membership.count_voters());
+  const ReplicaSet with_count = view.select_members([&](const MemberStatus& member) {
+    return member.role() == ROLE_VOTER &&
+           member.generation().configuration().replica_count() <= replica_count;
+  });
+  return membership.has_spare_voter() && ((participants >> replica_count).none() ||
+                                          Quorum::from_voter_count(membership.count_voters())
+                                              .is_reached_by((participants & with_count).count()));
 }
 
 WriteConfiguration claim_removal(const Membership& membership, std::uint64_t member_id) {

@@ -55,8 +55,9 @@ struct Membership {
   Configuration configuration;
 
   std::uint32_t count_voters() const;
-  /// At least replica_count - 1 voters remain, so that a quorum spans a majority of all disks.
-  bool has_spare_voter() const { return count_voters() >= configuration.replica_count(); }
+  Quorum get_quorum() const { return Quorum::from_configuration(configuration); }
+  /// Whether etcd would still commit on get_quorum disks with one voter less.
+  bool has_spare_voter() const { return count_voters() > get_quorum().get_voter_count_min(); }
 };
 
 /// Whether a voter is spare, and most voters know the count that makes it so. Otherwise those that

@@ -16,7 +16,7 @@ std::optional<MemberStatus> find_unfollowed_log(const ClusterView& view) {
     // A minority that reports a leader may have been paused while the others were restored.
     const Generation& generation = voter.member().generation();
     if (get_history_number(own.member().generation()) > get_history_number(generation) &&
-        voters.size() < get_majority_size(generation.configuration())) {
+        !Quorum::from_configuration(generation.configuration()).is_reached_by(voters.size())) {
       return std::nullopt;
     }
     return voter.member();
@@ -44,28 +44,20 @@ CheckpointSources find_checkpoint_sources(const ClusterView& view) {
       find_replacement_objection(own, member->generation(), view.network_id)) {
     return {};
   }
-  CheckpointSources sources{
-      .is_store_abandoned = own.store().has_closed_position() &&
-                            !contains_entries(member->generation(), own.store().closed_position())};
-  for (std::uint32_t index = 0; index < view.get_replica_count(); ++index) {
-    const auto& status = view.statuses[index];
-    if (status && !view.relay_indexes.contains(index) && status->store().is_verified() &&
-        status->store().differing_replicas() == 0 &&
-        !is_foreign(status->store().position().network_id(), view.network_id) &&
-        can_follow_log(status->store(), *member)) {
-      sources.indexes.push_back(index);
-    }
-  }
+  ReplicaSet sources = ~view.get_relayed_replicas() & view.select_replicas([&](auto& status) {
+    const StoreStatus& store = status.store();
+    return store.is_verified() && store.differing_replicas() == 0 &&
+           !is_foreign(store.position().network_id(), view.network_id) &&
+           can_follow_log(store, *member);
+  });
   // A source that can read the log first checks itself against the certificates in it. Otherwise
   // the copy does.
-  if (std::ranges::any_of(sources.indexes, [&](std::uint32_t index) {
-        return view.statuses[index]->member().has_leader();
-      })) {
-    std::erase_if(sources.indexes, [&](std::uint32_t index) {
-      return view.statuses[index]->store().is_comparison_pending();
-    });
+  if ((sources & view.select_members(&MemberStatus::has_leader)).any()) {
+    sources &=
+        view.select_replicas([](auto& other) { return !other.store().is_comparison_pending(); });
   }
-  return sources;
+  return {list_indexes(sources), judge_entries(own.store().closed_position(),
+                                               member->generation()) != DataVerdict::contained};
 }
 
 std::uint32_t count_certifying_replicas(const ClusterView& view) {
@@ -76,15 +68,12 @@ std::uint32_t count_certifying_replicas(const ClusterView& view) {
 
 bool has_voting_majority(const ClusterView& view) {
   const std::uint32_t replica_count = count_certifying_replicas(view);
-  std::uint32_t vote_count = 0;
-  for (std::uint32_t index = 0; index < replica_count; ++index) {
-    const ReplicaStatus* const status = view.find_status(index);
-    if (status != nullptr && status->member().has_leader() && status->store().is_caught_up() &&
-        !status->store().is_unconfirmed_copy()) {
-      ++vote_count;
-    }
-  }
-  return vote_count > replica_count / 2;
+  const ReplicaSet voters = view.select_replicas([](const ReplicaStatus& status) {
+    return status.member().has_leader() && status.store().is_caught_up() &&
+           !status.store().is_unconfirmed_copy();
+  });
+  return Quorum::from_replica_count(replica_count)
+      .is_reached_by((voters & make_replica_range(replica_count)).count());
 }
 
 bool may_be_last_sound_store(const ClusterView& view, std::uint32_t source_index) {

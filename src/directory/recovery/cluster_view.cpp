@@ -16,12 +16,13 @@ std::vector<std::uint32_t> list_indexes(ReplicaSet replicas) {
   return indexes;
 }
 
-// The two counts differ while replicas are added or removed.
-std::uint32_t ClusterView::get_majority_size() const {
-  const ReplicaStatus* const own = find_status(own_index);
-  const std::uint32_t stored_count =
-      own != nullptr ? own->member().generation().configuration().replica_count() : 0;
-  return std::max(get_replica_count(), stored_count) / 2 + 1;
+std::optional<std::uint32_t> find_first_index(ReplicaSet replicas) {
+  return replicas.any() ? std::optional(list_indexes(replicas).front()) : std::nullopt;
+}
+
+Quorum ClusterView::get_service_quorum() const {
+  const Configuration& stored = get_own_status().member().generation().configuration();
+  return Quorum::from_replica_count(std::max(get_replica_count(), stored.replica_count()));
 }
 
 std::uint32_t ClusterView::get_used_address_count() const {
@@ -35,14 +36,6 @@ const ReplicaStatus* ClusterView::find_status(std::uint32_t index) const {
   return index < statuses.size() && statuses[index] ? &*statuses[index] : nullptr;
 }
 
-ReplicaSet ClusterView::get_reachable_replicas() const {
-  ReplicaSet reachable;
-  for (std::uint32_t index = 0; index < get_replica_count(); ++index) {
-    reachable[index] = statuses[index].has_value();
-  }
-  return reachable;
-}
-
 ReplicaSet ClusterView::get_relayed_replicas() const {
   ReplicaSet relayed;
   for (const auto& [index, relay_index] : relay_indexes) {
@@ -54,13 +47,10 @@ ReplicaSet ClusterView::get_relayed_replicas() const {
 std::vector<std::uint32_t> list_active_voters(const ClusterView& view) {
   std::vector<std::uint32_t> voters;
   std::pair<std::uint32_t, std::uint64_t> newest_rank;
-  for (std::uint32_t index = 0; index < view.get_replica_count(); ++index) {
-    if (!view.statuses[index]) {
-      continue;
-    }
+  for (const std::uint32_t index : list_indexes(view.select_members(&MemberStatus::has_leader))) {
     const MemberStatus& member = view.statuses[index]->member();
     const std::pair rank(get_history_number(member.generation()), member.generation().number());
-    if (member.role() != ROLE_VOTER || !member.has_leader() || rank < newest_rank ||
+    if (member.role() != ROLE_VOTER || rank < newest_rank ||
         find_superseding_replica(view, member.generation())) {
       continue;
     }
@@ -71,6 +61,19 @@ std::vector<std::uint32_t> list_active_voters(const ClusterView& view) {
     voters.insert(member.is_leader() ? voters.begin() : voters.end(), index);
   }
   return voters;
+}
+
+ReplicaSet find_generation_voters(const ClusterView& view) {
+  const std::uint64_t generation_id = view.get_own_status().member().generation().id();
+  return view.select_members([&](const MemberStatus& member) {
+    return member.role() == ROLE_VOTER && member.generation().id() == generation_id;
+  });
+}
+
+bool are_connected(const ClusterView& view, ReplicaSet replicas) {
+  return is_subset(replicas, view.select_members([&](const MemberStatus& member) {
+    return member.role() != ROLE_VOTER || is_subset(replicas, member.reachable_replicas());
+  }));
 }
 
 bool is_prefix_of(const StorePosition& position, const Generation& generation) {
@@ -90,9 +93,8 @@ bool can_follow_log(const StoreStatus& store, const MemberStatus& member) {
 }
 
 bool has_store_for_log(const ClusterView& view, const MemberStatus& member) {
-  return std::ranges::any_of(view.statuses, [&](const auto& status) {
-    return status && can_follow_log(status->store(), member);
-  });
+  return view.select_replicas([&](auto& other) { return can_follow_log(other.store(), member); })
+      .any();
 }
 
 bool is_member(std::uint32_t index, const ReplicaStatus& voter) {

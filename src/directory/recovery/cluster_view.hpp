@@ -2,12 +2,13 @@
 
 #include <array>
 #include <bitset>
+#include <functional>
 #include <map>
 #include <optional>
 #include <vector>
 
 #include "base/time.hpp"
-#include "directory/recovery/status.pb.h"
+#include "directory/recovery/quorum.hpp"
 
 namespace cedarline::directory::recovery {
 
@@ -23,6 +24,8 @@ inline ReplicaSet make_replica_range(std::uint32_t replica_count) {
 }
 
 std::vector<std::uint32_t> list_indexes(ReplicaSet replicas);
+std::optional<std::uint32_t> find_first_index(ReplicaSet replicas);
+inline bool is_subset(ReplicaSet set, ReplicaSet superset) { return (set & ~superset).none(); }
 
 /// The latest status of every replica, as one of them sees it.
 struct ClusterView {
@@ -47,18 +50,45 @@ struct ClusterView {
 
   const ReplicaStatus& get_own_status() const { return *statuses[own_index]; }
   std::uint32_t get_replica_count() const { return static_cast<std::uint32_t>(statuses.size()); }
-  std::uint32_t get_majority_size() const;
+  /// Of peer_addresses, for decisions that cannot trust any disk's configuration.
+  Quorum get_address_quorum() const { return Quorum::from_replica_count(statuses.size()); }
+  /// Of that or the own stored count, whichever is larger. They differ during a change of the
+  /// count.
+  Quorum get_service_quorum() const;
   /// The number of peer addresses, without those of an addition that has admitted no replica.
   std::uint32_t get_used_address_count() const;
   /// Returns null for a replica that does not answer or has no address.
   const ReplicaStatus* find_status(std::uint32_t index) const;
-  ReplicaSet get_reachable_replicas() const;
   ReplicaSet get_relayed_replicas() const;
+
+  /// Returns the replicas that answer with a ReplicaStatus for which `predicate` holds.
+  template <typename Predicate>
+  ReplicaSet select_replicas(const Predicate& predicate) const {
+    ReplicaSet selected;
+    for (std::size_t index = 0; index < statuses.size(); ++index) {
+      selected[index] = statuses[index] && predicate(*statuses[index]);
+    }
+    return selected;
+  }
+  /// The same for a MemberStatus.
+  template <typename Predicate>
+  ReplicaSet select_members(const Predicate& predicate) const {
+    return select_replicas([&](auto& status) { return std::invoke(predicate, status.member()); });
+  }
+  ReplicaSet get_reachable_replicas() const {
+    return select_replicas([](const ReplicaStatus&) { return true; });
+  }
 };
 
 /// Returns the voters that have a leader in the newest such generation, the leader first. A
 /// generation that some replica supersedes does not count.
 std::vector<std::uint32_t> list_active_voters(const ClusterView& view);
+
+/// Returns the voters of the own generation, with a leader or without.
+ReplicaSet find_generation_voters(const ClusterView& view);
+
+/// Whether each of `replicas` answers, and no voter among them reports a broken link to another.
+bool are_connected(const ClusterView& view, ReplicaSet replicas);
 
 /// Whether the entries that led to `position` are a prefix of `generation`'s log.
 bool is_prefix_of(const StorePosition& position, const Generation& generation);

@@ -24,11 +24,6 @@ std::uint32_t find_previous_replica_count(const ClusterView& view);
 
 bool is_older(const Configuration& configuration, const Configuration& other);
 
-/// The number of disks that a commit needs.
-inline std::uint32_t get_majority_size(const Configuration& configuration) {
-  return configuration.replica_count() / 2 + 1;
-}
-
 /// Returns the replica count for `restore` and `recover`. It leaves out the replicas of an addition
 /// that no member has admitted. Those that are added to a single replica are there to be restored.
 std::uint32_t count_started_replicas(std::uint32_t address_count, std::uint32_t used_address_count);

@@ -10,16 +10,6 @@ namespace {
 /// A timeout is ten ticks, and between two pauses a member sees one or two.
 constexpr int pauses_per_election_timeout = 8;
 
-/// Whether a formation could follow.
-bool are_participants_connected(const ClusterView& view, ReplicaSet participants) {
-  return std::ranges::all_of(list_indexes(participants), [&](std::uint32_t index) {
-    const ReplicaStatus* const status = view.find_status(index);
-    return status != nullptr &&
-           (status->member().role() != ROLE_VOTER ||
-            (participants & ~ReplicaSet(status->member().reachable_replicas())).none());
-  });
-}
-
 /// One member is replaced at a time, by index and the leader last, while every other replica votes.
 /// With a second voter out, one crash could end the quorum, and a formation would need that
 /// replica.
@@ -66,9 +56,9 @@ bool ElectionTimeoutPolicy::is_timeout_short_for(const ClusterView& view, Replic
       list_indexes(replicas), [&](std::uint32_t index) { return is_within_timeout(rtts[index]); });
   // While the count changes, more replicas vote than it says.
   const Configuration configuration = find_newest_configuration(view);
-  const std::uint32_t majority_size = std::max<std::uint32_t>(
-      get_majority_size(configuration), ReplicaSet(configuration.participants()).count() / 2 + 1);
-  return near_count < majority_size && replicas.count() >= majority_size;
+  const Quorum quorum = Quorum::from_voter_count(std::max<std::size_t>(
+      configuration.replica_count(), ReplicaSet(configuration.participants()).count()));
+  return !quorum.is_reached_by(near_count) && quorum.is_reached_by(replicas.count());
 }
 
 bool ElectionTimeoutPolicy::begin_paused_transfer(TimePoint now, const ClusterView& view) {
@@ -85,12 +75,7 @@ Duration ElectionTimeoutPolicy::choose_pause(TimePoint now, const ClusterView& v
     return compute_election_timeout(view.rtt_max) / pauses_per_election_timeout;
   }
   // A near replica that has restarted needs this election before it can vote.
-  ReplicaSet voters = view.get_reachable_replicas();
-  for (const std::uint32_t index : list_indexes(voters)) {
-    const MemberStatus& member = view.statuses[index]->member();
-    voters[index] =
-        member.role() == ROLE_VOTER && member.generation().id() == own.generation().id();
-  }
+  const ReplicaSet voters = find_generation_voters(view);
   // A needless pause costs little, so it does not wait until view.rtts show a rise.
   auto rtts = view.rtts;
   for (const std::uint32_t index : list_indexes(voters)) {
@@ -133,7 +118,7 @@ ElectionTimeoutPolicy::Action ElectionTimeoutPolicy::choose_action(TimePoint now
   if (now < confirmation_time_ || own.role() != ROLE_VOTER) {
     return Action::none;
   }
-  if (!are_participants_connected(view, configuration.participants())) {
+  if (!are_connected(view, configuration.participants())) {
     election_deadline_ = no_deadline;
     return Action::none;
   }

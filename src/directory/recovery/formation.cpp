@@ -5,6 +5,7 @@
 
 #include <fmt/format.h>
 
+#include "base/check.hpp"
 #include "crypto/suite.hpp"
 #include "directory/recovery/admission.hpp"
 #include "wire/codec.hpp"
@@ -26,12 +27,13 @@ std::uint64_t hash_plan(const Offers& offers, const Configuration& configuration
 }
 
 std::vector<std::uint32_t> list_voters(const FormationPlan& plan) {
-  if (plan.participants.size() < get_majority_size(plan.configuration)) {
+  const Quorum quorum = Quorum::from_configuration(plan.configuration);
+  if (!quorum.is_reached_by(plan.participants.size())) {
     return plan.participants;
   }
   // Replicas that an override excludes are stopped voters, so a write still needs a majority.
   std::vector<std::uint32_t> voters = list_indexes(plan.configuration.initial_voters());
-  if (voters.size() + 1 < plan.configuration.replica_count()) {
+  if (voters.size() < quorum.get_voter_count_min()) {
     voters.push_back(placeholder_address.replica_index);
   }
   return voters;
@@ -45,24 +47,13 @@ bool has_missed_restore(const Offer& offer, const Offer& restored) {
 }
 
 /// A majority that was restored shows what the operator wants, whichever replicas participate.
-std::optional<std::string> find_missed_restore(const ClusterView& view, ReplicaSet offering,
-                                               std::uint32_t majority_size) {
-  const std::vector<std::uint32_t> indexes = list_indexes(offering);
-  const auto get_offer = [&](std::uint32_t index) -> const Offer& {
-    return view.statuses[index]->member().offer();
-  };
-  for (const std::uint32_t index : indexes) {
-    const auto is_restored = [&](std::uint32_t other_index) {
-      return has_missed_restore(get_offer(index), get_offer(other_index));
-    };
-    if (std::ranges::count_if(indexes, is_restored) >= majority_size) {
-      return fmt::format(
-          "replica {} missed the restore: waiting for `cedarline restore` on it, or for `cedarline "
-          "recover`",
-          index);
-    }
-  }
-  return std::nullopt;
+std::optional<std::uint32_t> find_missed_restore(const ClusterView& view, ReplicaSet offering,
+                                                 Quorum quorum) {
+  return find_first_index(offering & view.select_members([&](const MemberStatus& member) {
+    const ReplicaSet restored = view.select_members(
+        [&](auto& other) { return has_missed_restore(member.offer(), other.offer()); });
+    return quorum.is_reached_by((offering & restored).count());
+  }));
 }
 
 // Both numbers exceed those of any generation that may have had a leader. A formation that is
@@ -100,7 +91,7 @@ std::optional<UnconfirmedStart> find_unconfirmed_start(const FormationPlan& plan
     return std::nullopt;
   }
   const StorePosition end = source.has_log()
-                                ? make_position(source.generation(), get_last_revision(source))
+                                ? make_position(source.generation(), source.last_revision())
                                 : source.store();
   if (end.has_unconfirmed_start()) {
     return end.unconfirmed_start();
@@ -133,8 +124,9 @@ bool lacks_store_copies(const FormationPlan& plan) {
     return store.generation_id() == source.generation_id() && store.revision() == source.revision();
   });
   return !plan.source_offer.has_log() &&
-         std::cmp_less(copy_count, std::min<std::size_t>(get_majority_size(plan.configuration),
-                                                         plan.participants.size()));
+         std::cmp_less(copy_count, std::min<std::size_t>(
+                                       Quorum::from_configuration(plan.configuration).get_size(),
+                                       plan.participants.size()));
 }
 
 /// The source may be the foreign side, so its history number abandons no entry of the own disk,
@@ -185,7 +177,7 @@ std::optional<std::string> find_plan_defect(const FormationPlan& plan, const Clu
     }
   }
   const auto generation =
-      derive_generation(plan, get_last_revision(source) - source.generation().revision_base());
+      derive_generation(plan, source.last_revision() - source.generation().revision_base());
   if (!generation) {
     return std::nullopt;  // The source withdraws its log.
   }
@@ -235,14 +227,36 @@ std::optional<std::string> find_plan_defect(const FormationPlan& plan, const Clu
 
 /// A wrong key file can be replaced without a loss, which `recover` and `restore` would risk.
 std::string describe_remedy(const ClusterView& view) {
-  for (const std::uint32_t index : list_indexes(view.get_reachable_replicas())) {
-    if (is_foreign(get_key_network_id(*view.statuses[index]), view.network_id)) {
-      return fmt::format(
-          "first replace the wrong key file, as this replica and replica {} have different ones",
-          index);
-    }
+  const auto index = find_first_index(view.select_replicas(
+      [&](auto& status) { return is_foreign(get_key_network_id(status), view.network_id); }));
+  return index ? fmt::format(
+                     "first replace the wrong key file, as this replica and replica {} have "
+                     "different ones",
+                     *index)
+               : "waiting for `cedarline recover` or `cedarline restore`";
+}
+
+Obstacle describe_missing_replicas(const ClusterView& view, ReplicaSet missing) {
+  if (const auto index = find_first_index(missing & view.incompatible_replicas)) {
+    return {missing,
+            fmt::format("no quorum: replica {} runs another version; install the same one on all",
+                        *index)};
   }
-  return "waiting for `cedarline recover` or `cedarline restore`";
+  // A running member stops only once the unreachable replicas answer.
+  const ReplicaSet unreachable = missing & ~view.get_reachable_replicas();
+  return {missing, fmt::format("no quorum: waiting for replica {}",
+                               fmt::join(list_indexes(unreachable.any() ? unreachable : missing),
+                                         " and replica "))};
+}
+
+void check_plan(const FormationPlan& plan, const Offers& offers) {
+  const Quorum quorum = Quorum::from_configuration(plan.configuration);
+  CEDARLINE_CHECK(offers.size() >= ReplicaSet(plan.configuration.participants()).count());
+  CEDARLINE_CHECK(Quorum::from_voter_count(plan.voters.size()).get_size() >= quorum.get_size());
+  for (const Offer* offer : offers) {
+    CEDARLINE_CHECK(!has_higher_log(*offer, plan.source_offer));
+    CEDARLINE_CHECK(!offer->has_log() || offer->generation().number() < plan.generation_number);
+  }
 }
 
 bool is_named_by_store(const FormationPlan& plan, std::uint64_t generation_id) {
@@ -281,11 +295,7 @@ bool have_same_override(const Offer& left, const Offer& right) {
 }
 
 ReplicaSet find_missing_replicas(const ClusterView& view, ReplicaSet available) {
-  return find_missing_replicas(view, find_newest_configuration(view), available);
-}
-
-ReplicaSet find_missing_replicas(const ClusterView& view, const Configuration& configuration,
-                                 ReplicaSet available) {
+  const Configuration configuration = find_newest_configuration(view);
   const ReplicaSet missing = ReplicaSet(configuration.participants()) & ~available;
   const std::uint32_t used_count = view.get_used_address_count();
   // The count may have risen since. A minority of disks could all be rolled back to before that,
@@ -297,30 +307,29 @@ ReplicaSet find_missing_replicas(const ClusterView& view, const Configuration& c
   return missing;
 }
 
-std::string describe_missing_replicas(ReplicaSet missing) {
-  return fmt::format("no quorum: waiting for replica {}",
-                     fmt::join(list_indexes(missing), " and replica "));
-}
-
-tl::expected<FormationPlan, std::string> plan_formation(const ClusterView& view) {
+tl::expected<FormationPlan, Obstacle> plan_formation(const ClusterView& view) {
   const Offer& own_offer = view.get_own_status().member().offer();
   const bool is_forced = own_offer.has_operator_override();
+  const auto wait_for_operator = [](std::string description) {
+    return tl::unexpected(Obstacle{.description = std::move(description)});
+  };
   if (const auto index = find_unlisted_member(view)) {
-    return tl::unexpected(describe_unlisted_member(*index));
+    return wait_for_operator(describe_unlisted_member(*index));
   }
   if (const auto conflict = find_contested_history(view)) {
-    return tl::unexpected(*conflict);
+    return wait_for_operator(*conflict);
   }
   FormationPlan plan{.network_id = view.network_id,
                      .configuration = find_newest_configuration(view)};
-  ReplicaSet offering;
-  for (const std::uint32_t index : list_indexes(view.get_reachable_replicas())) {
-    const MemberStatus& member = view.statuses[index]->member();
-    offering[index] = member.has_offer() && have_same_override(own_offer, member.offer());
-  }
-  const std::uint32_t majority_size = get_majority_size(plan.configuration);
-  if (const auto cause = find_missed_restore(view, offering, majority_size); cause && !is_forced) {
-    return tl::unexpected(*cause);
+  const ReplicaSet offering = view.select_members([&](const MemberStatus& member) {
+    return member.has_offer() && have_same_override(own_offer, member.offer());
+  });
+  const Quorum quorum = Quorum::from_configuration(plan.configuration);
+  if (const auto index = find_missed_restore(view, offering, quorum); index && !is_forced) {
+    return wait_for_operator(
+        fmt::format("replica {} missed the restore: waiting for `cedarline restore` on it, or for "
+                    "`cedarline recover`",
+                    *index));
   }
   const ReplicaSet participants = is_forced
                                       ? find_included_replicas(view, own_offer.operator_override())
@@ -328,32 +337,23 @@ tl::expected<FormationPlan, std::string> plan_formation(const ClusterView& view)
   if (const ReplicaSet missing =
           is_forced ? participants & ~offering : find_missing_replicas(view, offering);
       missing.any()) {
-    if (const ReplicaSet incompatible = missing & view.incompatible_replicas; incompatible.any()) {
-      return tl::unexpected(
-          fmt::format("no quorum: replica {} runs another version; install the same one on all",
-                      list_indexes(incompatible).front()));
-    }
-    // A running member stops only once the unreachable replicas answer.
-    const ReplicaSet unreachable = missing & ~view.get_reachable_replicas();
-    return tl::unexpected(describe_missing_replicas(unreachable.any() ? unreachable : missing));
+    return tl::unexpected(describe_missing_replicas(view, missing));
   }
   if (!participants[view.own_index]) {
-    return tl::unexpected<std::string>("no quorum: waiting for the others to form a generation");
+    return tl::unexpected(
+        Obstacle{participants, "no quorum: waiting for the others to form a generation"});
   }
   plan.participants = list_indexes(participants);
   Offers offers;
   for (const std::uint32_t index : plan.participants) {
     offers.push_back(&view.statuses[index]->member().offer());
   }
-  const auto wait_for_operator = [&](const std::string& cause) {
-    return tl::unexpected(cause + ": " + describe_remedy(view));
-  };
-  if (const auto loss = find_visible_loss(offers, majority_size); loss && !is_forced) {
-    return wait_for_operator(*loss);
+  if (const auto loss = find_visible_loss(offers, quorum); loss && !is_forced) {
+    return wait_for_operator(*loss + ": " + describe_remedy(view));
   }
   std::optional<Source> source = select_source(offers, is_forced);
   if (!source) {
-    return tl::unexpected<std::string>("no replica has data: waiting for `cedarline restore`");
+    return wait_for_operator("no replica has data: waiting for `cedarline restore`");
   }
 
   plan.source_index = plan.participants[source->offer_index];
@@ -378,7 +378,10 @@ tl::expected<FormationPlan, std::string> plan_formation(const ClusterView& view)
   plan.voters = list_voters(plan);
   plan.lacks_store_copies = lacks_store_copies(plan);
   if (const auto defect = find_plan_defect(plan, view)) {
-    return wait_for_operator(*defect);
+    return wait_for_operator(*defect + ": " + describe_remedy(view));
+  }
+  if (!is_forced) {
+    check_plan(plan, offers);
   }
   return plan;
 }

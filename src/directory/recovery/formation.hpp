@@ -1,4 +1,9 @@
 // The rules for forming a new generation when no quorum is running. See docs/recovery.md.
+//
+// Without an override, each plan keeps these invariants, which check_plan asserts:
+// - Every commit quorum has more of its participants than a minority of faulty disks.
+// - No participant's log ranks above the source's, and the generation's number is a new one.
+// - etcd's quorum of its voters spans a majority of the replica count.
 #pragma once
 
 #include <string>
@@ -42,18 +47,20 @@ struct FormationPlan {
   bool has_foreign_source() const;
 };
 
+/// Why the replicas have no plan.
+struct Obstacle {
+  /// Empty if waiting cannot help.
+  ReplicaSet awaited_replicas;
+  std::string description;
+};
+
 bool have_same_override(const Offer& left, const Offer& right);
 
 /// Returns the replicas that a formation without an override needs besides `available`.
 ReplicaSet find_missing_replicas(const ClusterView& view, ReplicaSet available);
-/// The same, if `configuration` were the newest.
-ReplicaSet find_missing_replicas(const ClusterView& view, const Configuration& configuration,
-                                 ReplicaSet available);
-std::string describe_missing_replicas(ReplicaSet missing);
 
-/// Returns the plan that follows from the replicas' offers, or what is missing. Replicas that see
-/// the same offers compute the same plan.
-tl::expected<FormationPlan, std::string> plan_formation(const ClusterView& view);
+/// Replicas that see the same offers compute the same plan.
+tl::expected<FormationPlan, Obstacle> plan_formation(const ClusterView& view);
 
 /// A plan is carried out only once this holds: it proves that all its offers stood at one instant.
 bool is_plan_unanimous(const FormationPlan& plan, const ClusterView& view);

@@ -13,8 +13,6 @@ namespace {
 
 /// The shortest list of ancestors from which any version has dropped one.
 constexpr int truncated_ancestor_count_min = 16;
-constexpr const char* foreign_description = "data_dir belongs to another network";
-constexpr const char* foreign_keys_description = "the key file belongs to another network";
 
 using Positions = absl::InlinedVector<const StorePosition*, 2>;
 
@@ -32,6 +30,8 @@ Positions list_applied_positions(const ReplicaStatus& status) {
   return positions;
 }
 
+bool is_withheld(const ReplicaStatus& status) { return status.member().offer().is_withheld(); }
+
 std::uint64_t derive_restored_id(std::uint64_t generation_id, std::uint64_t revision) {
   return hash_integers(generation_id, revision);
 }
@@ -41,28 +41,14 @@ bool is_in_generation(const StorePosition& position, std::uint64_t generation_id
          position.generation_id() == derive_restored_id(generation_id, position.revision());
 }
 
-/// Whether `position` may lie in an ancestor that `generation` no longer lists.
-bool precedes_ancestors(const StorePosition& position, const Generation& generation) {
-  return generation.ancestors_size() >= truncated_ancestor_count_min &&
-         position.revision() <= generation.ancestors(0).revision() &&
-         std::ranges::none_of(generation.ancestors(), [&](const StorePosition& ancestor) {
-           return is_in_generation(position, ancestor.generation_id());
-         });
-}
-
+/// Also among the replicas that peer_addresses lacks.
 template <typename Predicate>
 std::optional<std::uint32_t> find_replica(const ClusterView& view, const Predicate& predicate) {
-  for (std::uint32_t index = 0; index < view.get_replica_count(); ++index) {
-    if (view.statuses[index] && predicate(*view.statuses[index])) {
-      return index;
-    }
-  }
+  ReplicaSet found = view.select_replicas(predicate);
   for (const auto& [index, status] : view.unlisted_statuses) {
-    if (predicate(status)) {
-      return index;
-    }
+    found[index] = predicate(status);
   }
-  return std::nullopt;
+  return find_first_index(found);
 }
 
 /// Whether some replica has a later configuration than `generation`, without replica `index`.
@@ -139,9 +125,10 @@ bool has_run_later_history(const ClusterView& view, const ReplicaStatus& status,
 bool has_entries_missing_from(const ReplicaStatus& status, const Generation& own_generation,
                               const Generation& generation) {
   return std::ranges::any_of(list_applied_positions(status), [&](const StorePosition* position) {
+    const DataVerdict verdict = judge_entries(*position, generation);
     return get_history_number(*position) == get_history_number(generation) &&
-           contains_entries(own_generation, *position) &&
-           !contains_entries(generation, *position) && !precedes_ancestors(*position, generation);
+           judge_entries(*position, own_generation) == DataVerdict::contained &&
+           (verdict == DataVerdict::missing || verdict == DataVerdict::foreign_data);
   });
 }
 
@@ -196,18 +183,13 @@ bool has_unrelated_entries(const ReplicaStatus& disk, const ReplicaStatus& other
 /// Returns a generation of this network, if a majority has one and the own disk may be foreign.
 const Generation* find_unrelated_majority(const ClusterView& view) {
   const ReplicaStatus& own = view.get_own_status();
-  if (!lacks_network_id(own)) {
-    return nullptr;
-  }
-  std::uint32_t unrelated_count = 0;
-  for (const auto& status : view.statuses) {
-    if (status && status->member().generation().network_id() == view.network_id &&
-        !status->member().generation().is_origin() && has_unrelated_entries(own, *status) &&
-        ++unrelated_count > view.get_replica_count() / 2) {
-      return &status->member().generation();
-    }
-  }
-  return nullptr;
+  const ReplicaSet unrelated = view.select_replicas([&](const ReplicaStatus& status) {
+    return lacks_network_id(own) && status.member().generation().network_id() == view.network_id &&
+           !status.member().generation().is_origin() && has_unrelated_entries(own, status);
+  });
+  return view.get_address_quorum().is_reached_by(unrelated.count())
+             ? &view.statuses[list_indexes(unrelated).back()]->member().generation()
+             : nullptr;
 }
 
 /// A voter that was paused reports a leader until its election timeout, although its generation may
@@ -222,20 +204,18 @@ bool has_confirmed_quorum(const ClusterView& view, const std::vector<std::uint32
                              generation.configuration().replica_count() &&
                          std::ranges::count(own_generation.ancestors(), generation.id(),
                                             &StorePosition::generation_id) > 0;
-  return !has_ended && voters.size() >= get_majority_size(generation.configuration());
+  return !has_ended &&
+         Quorum::from_configuration(generation.configuration()).is_reached_by(voters.size());
 }
 
 /// Whether a majority has the key file of one other network, and withholds no disk.
 bool has_foreign_key_majority(const ClusterView& view) {
-  const auto count_replicas = [&](std::uint64_t network_id) {
-    return std::ranges::count_if(view.statuses, [&](const auto& status) {
-      return status && get_key_network_id(*status) == network_id &&
-             !status->member().offer().is_withheld();
-    });
-  };
   return std::ranges::any_of(view.statuses, [&](const auto& status) {
-    return status && is_foreign(get_key_network_id(*status), view.network_id) &&
-           count_replicas(get_key_network_id(*status)) > view.get_replica_count() / 2;
+    const ReplicaSet holders = view.select_replicas([&](const ReplicaStatus& other) {
+      return status && get_key_network_id(other) == get_key_network_id(*status) &&
+             is_foreign(get_key_network_id(other), view.network_id) && !is_withheld(other);
+    });
+    return view.get_address_quorum().is_reached_by(holders.count());
   });
 }
 
@@ -244,7 +224,8 @@ bool has_foreign_key_majority(const ClusterView& view) {
 bool may_belong_to_majority(const ClusterView& view, std::uint32_t index,
                             const Generation& generation) {
   return index < generation.configuration().replica_count() &&
-         view.get_replica_count() < get_majority_size(generation.configuration()) &&
+         !Quorum::from_configuration(generation.configuration())
+              .is_reached_by(view.get_replica_count()) &&
          !is_removal_known(view, index, generation, UINT32_MAX);
 }
 
@@ -270,37 +251,59 @@ StorePosition make_restored_position(StorePosition position) {
   return position;
 }
 
-bool contains_entries(const Generation& generation, const StorePosition& position) {
+DataVerdict judge_entries(const StorePosition& position, const Generation& replacement) {
+  if (is_foreign(position.network_id(), replacement.network_id())) {
+    return DataVerdict::foreign_data;
+  }
   // An earlier version gave each import a random id, also if the accounts were the same.
   const bool is_earlier_import = position.network_id() == 0 &&
                                  position.revision() == imported_revision &&
-                                 generation.revision_base() == imported_revision;
-  return position.revision() == 0 || is_earlier_import ||
-         is_in_generation(position, generation.id()) ||
-         std::ranges::any_of(generation.ancestors(), [&](const StorePosition& ancestor) {
-           return is_in_generation(position, ancestor.generation_id()) &&
-                  position.revision() <= ancestor.revision();
-         });
+                                 replacement.revision_base() == imported_revision;
+  const auto& ancestors = replacement.ancestors();
+  const auto ancestor = std::ranges::find_if(ancestors, [&](const StorePosition& end) {
+    return is_in_generation(position, end.generation_id());
+  });
+  if (position.revision() == 0 || is_earlier_import ||
+      is_in_generation(position, replacement.id()) ||
+      (ancestor != ancestors.end() && position.revision() <= ancestor->revision())) {
+    return DataVerdict::contained;
+  }
+  if (get_history_number(position) < get_history_number(replacement) &&
+      (position.network_id() == 0 || position.network_id() == replacement.network_id())) {
+    return DataVerdict::abandoned;
+  }
+  return ancestor == ancestors.end() && ancestors.size() >= truncated_ancestor_count_min &&
+                 position.revision() <= ancestors[0].revision()
+             ? DataVerdict::unverifiable
+             : DataVerdict::missing;
 }
 
-std::optional<std::string> find_replacement_objection(const ReplicaStatus& disk,
-                                                      const Generation& replacement,
-                                                      std::uint64_t key_network_id) {
+std::string describe_objection(const Objection& objection) {
+  switch (objection.verdict) {
+    case DataVerdict::foreign_data:
+      return "data_dir belongs to another network";
+    case DataVerdict::foreign_key_file:
+      return "the key file belongs to another network";
+    case DataVerdict::foreign_generation:
+      return fmt::format("generation {} belongs to another network than the key file",
+                         objection.generation_number);
+    default:
+      return fmt::format("data_dir holds entries up to revision {}, which generation {} {}",
+                         objection.revision, objection.generation_number,
+                         objection.verdict == DataVerdict::unverifiable ? "may lack" : "lacks");
+  }
+}
+
+std::optional<Objection> find_replacement_objection(const ReplicaStatus& disk,
+                                                    const Generation& replacement,
+                                                    std::uint64_t key_network_id) {
   if (is_foreign(replacement.network_id(), key_network_id)) {
-    return fmt::format("generation {} belongs to another network than the key file",
-                       replacement.number());
+    return Objection{DataVerdict::foreign_generation, 0, replacement.number()};
   }
   for (const StorePosition* position : list_applied_positions(disk)) {
-    if (is_foreign(position->network_id(), replacement.network_id())) {
-      return foreign_description;
-    }
-    const bool is_abandoned =
-        get_history_number(*position) < get_history_number(replacement) &&
-        (position->network_id() == 0 || position->network_id() == replacement.network_id());
-    if (!is_abandoned && !contains_entries(replacement, *position)) {
-      return fmt::format("data_dir holds entries up to revision {}, which generation {} {}",
-                         position->revision(), replacement.number(),
-                         precedes_ancestors(*position, replacement) ? "may lack" : "lacks");
+    if (const DataVerdict verdict = judge_entries(*position, replacement);
+        verdict != DataVerdict::contained && verdict != DataVerdict::abandoned) {
+      return Objection{verdict, position->revision(), replacement.number()};
     }
   }
   return std::nullopt;
@@ -331,21 +334,17 @@ std::optional<std::uint32_t> find_superseding_replica(const ClusterView& view,
 std::optional<std::uint32_t> find_unrelated_replica(const ClusterView& view,
                                                     std::uint32_t source_index) {
   const ReplicaStatus& source = *view.statuses[source_index];
-  const auto is_related = [&](const auto& status) {
-    return status && have_common_generation(*status, source);
-  };
-  if (!lacks_network_id(source) ||
-      std::ranges::count_if(view.statuses, is_related) > view.get_replica_count() / 2) {
+  const Quorum quorum = view.get_address_quorum();
+  const ReplicaSet related = view.select_replicas(
+      [&](const ReplicaStatus& status) { return have_common_generation(status, source); });
+  if (!lacks_network_id(source) || quorum.is_reached_by(related.count())) {
     return std::nullopt;
   }
   // Only a minority can have missed the generations that the source no longer lists.
-  const auto withheld_count = std::ranges::count_if(view.statuses, [](const auto& status) {
-    return status && status->member().offer().is_withheld();
-  });
   return find_replica(view, [&](const ReplicaStatus& status) {
     return &status != &source && has_unrelated_entries(status, source) &&
-           (!status.member().offer().is_withheld() ||
-            withheld_count > view.get_replica_count() / 2);
+           (!is_withheld(status) ||
+            quorum.is_reached_by(view.select_replicas(is_withheld).count()));
   });
 }
 
@@ -386,14 +385,14 @@ std::string describe_unlisted_member(std::uint32_t index) {
       index);
 }
 
-std::optional<std::string> find_withholding_reason(const ClusterView& view,
-                                                   const Generation& own_generation) {
+std::optional<Objection> find_withholding_reason(const ClusterView& view,
+                                                 const Generation& own_generation) {
   const ReplicaStatus& own = view.get_own_status();
   const Positions positions = list_applied_positions(own);
   if (std::ranges::any_of(positions, [&](const StorePosition* position) {
         return is_foreign(position->network_id(), view.network_id);
       })) {
-    return foreign_description;
+    return Objection{DataVerdict::foreign_data};
   }
   const std::vector<std::uint32_t> voters = list_active_voters(view);
   const bool has_quorum = has_confirmed_quorum(view, voters, own_generation);
@@ -402,7 +401,7 @@ std::optional<std::string> find_withholding_reason(const ClusterView& view,
       own_generation.network_id() != 0 ||
       std::ranges::count(positions, view.network_id, &StorePosition::network_id) > 0;
   if ((has_quorum || !has_network_id) && has_foreign_key_majority(view)) {
-    return foreign_keys_description;
+    return Objection{DataVerdict::foreign_key_file};
   }
   if (has_quorum) {
     // A minority of another network shows no fault of the own disk.
@@ -415,7 +414,7 @@ std::optional<std::string> find_withholding_reason(const ClusterView& view,
     return find_replacement_objection(own, *generation, view.network_id);
   }
   // Any other conflict blocks the formation, because nothing shows which side is faulty.
-  std::optional<std::string> reason;
+  std::optional<Objection> reason;
   find_replica(view, [&](const ReplicaStatus& status) {
     const Generation& generation = status.member().generation();
     if (is_foreign(generation.network_id(), view.network_id)) {
@@ -425,7 +424,7 @@ std::optional<std::string> find_withholding_reason(const ClusterView& view,
       return (position->network_id() == 0 || generation.network_id() == view.network_id) &&
              is_prefix_of(status.store().position(), generation) &&
              position->generation_number() < generation.number() &&
-             precedes_ancestors(*position, generation);
+             judge_entries(*position, generation) == DataVerdict::unverifiable;
     };
     const bool is_fork = has_entries_of_larger_directory(status, view.network_id, own_generation) &&
                          has_entries_missing_from(own, own_generation, generation);
@@ -437,21 +436,20 @@ std::optional<std::string> find_withholding_reason(const ClusterView& view,
   return reason;
 }
 
-bool is_withholding_retained(const ClusterView& view, std::string_view reason) {
-  if (reason == foreign_keys_description) {
-    return std::ranges::none_of(
-        list_indexes(view.get_reachable_replicas()), [&](std::uint32_t index) {
-          return index != view.own_index &&
-                 get_key_network_id(*view.statuses[index]) == view.network_id;
-        });
+bool is_withholding_retained(const ClusterView& view, const Objection& reason) {
+  if (reason.verdict == DataVerdict::foreign_key_file) {
+    const auto has_own_keys = [&](auto& other) {
+      return get_key_network_id(other) == view.network_id;
+    };
+    return view.select_replicas(has_own_keys).reset(view.own_index).none();
   }
   const Generation* const newest = find_newest_generation(view);
   return newest == nullptr ||
          find_replacement_objection(view.get_own_status(), *newest, view.network_id);
 }
 
-std::string describe_withholding(const ClusterView& view, std::string_view reason) {
-  const bool has_foreign_keys = reason == foreign_keys_description;
+std::string describe_withholding(const ClusterView& view, const Objection& reason) {
+  const bool has_foreign_keys = reason.verdict == DataVerdict::foreign_key_file;
   const Positions positions = list_applied_positions(view.get_own_status());
   const auto index = find_replica(view, [&](const ReplicaStatus& status) {
     const std::uint64_t key_network_id = get_key_network_id(status);
@@ -463,14 +461,15 @@ std::string describe_withholding(const ClusterView& view, std::string_view reaso
     return fmt::format(
         "{} than a majority's: if theirs is the right one, copy the key file and network.toml "
         "from {}, and restart",
-        reason, index ? fmt::format("replica {}", *index) : "one of them");
+        describe_objection(reason), index ? fmt::format("replica {}", *index) : "one of them");
   }
   return index
              ? fmt::format(
                    "{} than the key file: copy the key file and network.toml from replica {}, and "
                    "restart",
-                   foreign_description, *index)
-             : fmt::format("{}: stop the replica, and move that data away", reason);
+                   describe_objection({DataVerdict::foreign_data}), *index)
+             : fmt::format("{}: stop the replica, and move that data away",
+                           describe_objection(reason));
 }
 
 }  // namespace cedarline::directory::recovery

@@ -2,6 +2,7 @@
 //
 // A history is the sequence of generations between two runs of `recover` or `restore`. Generation
 // numbers order only the generations of one history, and only while no machine has forked it.
+// Every function here that compares data does so through judge_entries.
 #pragma once
 
 #include <string>
@@ -39,7 +40,6 @@ inline bool is_foreign(std::uint64_t stored_network_id, std::uint64_t network_id
   return stored_network_id != 0 && network_id != 0 && stored_network_id != network_id;
 }
 
-/// Returns 0 for a replica of an earlier version.
 inline std::uint64_t get_key_network_id(const ReplicaStatus& status) {
   return status.store().keys().network_id();
 }
@@ -50,16 +50,39 @@ StorePosition make_position(const Generation& generation, std::uint64_t revision
 /// id is new, so that the abandoned history cannot continue that store.
 StorePosition make_restored_position(StorePosition position);
 
-/// Whether `generation` provably continues the entries that led to `position`.
-bool contains_entries(const Generation& generation, const StorePosition& position);
+/// What becomes of a disk's entries if a generation replaces them.
+enum class DataVerdict : std::uint8_t {
+  contained,
+  /// By a later `recover` or `restore`.
+  abandoned,
+  // With the others, the disk's data has to be kept.
+  missing,
+  /// They precede the ancestors that the generation still lists.
+  unverifiable,
+  foreign_data,
+  /// The generation belongs to another network than the disk's key file.
+  foreign_generation,
+  /// A majority has the key file of another network.
+  foreign_key_file,
+};
 
-/// The only decision on deleting or replacing a log or a store. Returns why the data of `disk` has
-/// to be kept, unless `replacement` is of the same network as the disk and as `key_network_id`, and
-/// either contains each entry that the disk has applied or belongs to a later `recover` or
-/// `restore`.
-std::optional<std::string> find_replacement_objection(const ReplicaStatus& disk,
-                                                      const Generation& replacement,
-                                                      std::uint64_t key_network_id);
+/// The only decision on whose data wins.
+DataVerdict judge_entries(const StorePosition& position, const Generation& replacement);
+
+struct Objection {
+  DataVerdict verdict = DataVerdict::missing;
+  /// Of the disk's entries, and of their replacement.
+  std::uint64_t revision = 0;
+  std::uint64_t generation_number = 0;
+};
+
+std::string describe_objection(const Objection& objection);
+
+/// Precedes each deletion or replacement of a log or a store. It judges each entry that `disk` has
+/// applied, and whether `replacement` belongs to `key_network_id`.
+std::optional<Objection> find_replacement_objection(const ReplicaStatus& disk,
+                                                    const Generation& replacement,
+                                                    std::uint64_t key_network_id);
 
 /// A history with an UnconfirmedStart is contested by a replica of a larger directory that has
 /// entries beyond that start. It then does not serve, and replaces nothing. Describes the conflict
@@ -85,15 +108,15 @@ std::string describe_unlisted_member(std::uint32_t index);
 
 /// Returns why the own disk, whose log belongs to `own_generation`, can neither join the directory
 /// nor be replaced. Such a replica offers an empty disk, and never votes.
-std::optional<std::string> find_withholding_reason(const ClusterView& view,
-                                                   const Generation& own_generation);
+std::optional<Objection> find_withholding_reason(const ClusterView& view,
+                                                 const Generation& own_generation);
 
 /// Whether `reason` still applies. It outlasts the generation that gave it, unless the newest one
 /// may replace the data. If it is the key file, it ends once another replica has the same network
 /// id.
-bool is_withholding_retained(const ClusterView& view, std::string_view reason);
+bool is_withholding_retained(const ClusterView& view, const Objection& reason);
 
 /// Returns the advice for a replica that withholds its disk for `reason`.
-std::string describe_withholding(const ClusterView& view, std::string_view reason);
+std::string describe_withholding(const ClusterView& view, const Objection& reason);
 
 }  // namespace cedarline::directory::recovery

@@ -35,7 +35,7 @@ bool has_newest_keys(const ClusterView& view, const StoreStatus& store) {
 bool LagDetector::detect_lag(TimePoint now, const ClusterView& view) {
   const StoreStatus& store = view.get_own_status().store();
   const std::vector<const ReplicaStatus*> peers = list_up_to_date_peers(view);
-  if (!store.is_caught_up() || peers.size() < view.get_majority_size()) {
+  if (!store.is_caught_up() || !view.get_service_quorum().is_reached_by(peers.size())) {
     // A minority cannot take over the clients of the others.
     *this = {};
     return false;
@@ -50,7 +50,7 @@ bool LagDetector::detect_lag(TimePoint now, const ClusterView& view) {
       revisions.push_back(peer->store().applied_revision());
     }
     std::ranges::sort(revisions, std::greater());
-    expected_revision_ = revisions[view.get_majority_size() - 1];
+    expected_revision_ = revisions[view.get_service_quorum().get_size() - 1];
     deadline_ = now + lag_max + view.rtt_max;
   }
   return now < lag_end_time_;

@@ -2,8 +2,7 @@
 
 #include <algorithm>
 
-#include "directory/recovery/configuration.hpp"
-#include "directory/recovery/source_selection.hpp"
+#include "directory/recovery/formation.hpp"
 
 namespace cedarline::directory::recovery {
 namespace {
@@ -20,10 +19,30 @@ std::optional<Source> find_forced_source(const ClusterView& view) {
 /// Whether `recover` would drop the offered log, or continue one that lacks the disk's entries.
 bool is_abandoned(const Offer& offer, const Offer& source) {
   return has_higher_log(offer, source) ||
-         (offer.has_store() && !contains_entries(source.generation(), offer.store()));
+         judge_entries(offer.store(), source.generation()) != DataVerdict::contained;
 }
 
 }  // namespace
+
+std::optional<ReplicaSet> find_blocked_formation(const ClusterView& view) {
+  if (!list_active_voters(view).empty()) {
+    return std::nullopt;
+  }
+  if (const ReplicaSet missing = find_missing_replicas(view, view.get_reachable_replicas());
+      missing.any()) {
+    return missing;
+  }
+  // Overrides that differ expire.
+  const ReplicaSet with_override =
+      view.select_members([](auto& member) { return member.offer().has_operator_override(); });
+  const bool has_all_offers =
+      ReplicaSet(find_newest_configuration(view).participants())[view.own_index] &&
+      find_missing_replicas(view, view.select_members(&MemberStatus::has_offer)).none();
+  const auto plan = plan_formation(view);
+  return !plan && has_all_offers && with_override.none()
+             ? std::optional(plan.error().awaited_replicas)
+             : std::nullopt;
+}
 
 std::optional<std::string> find_forced_conflict(const ClusterView& view) {
   if (auto conflict = find_contested_history(view)) {
@@ -44,15 +63,12 @@ std::uint32_t count_guaranteed_copies(const ClusterView& view) {
       })) {
     return 0;
   }
-  const auto lacks_log = [&](std::uint32_t index) {
-    const ReplicaStatus* const status = view.find_status(index);
-    return status == nullptr ||
-           !(status->member().offer().has_log() || status->member().role() == ROLE_VOTER);
-  };
-  const auto lacking_count = static_cast<std::uint32_t>(
-      std::ranges::count_if(list_indexes(configuration.participants()), lacks_log));
-  return get_majority_size(configuration) -
-         std::min(lacking_count, get_majority_size(configuration));
+  const ReplicaSet with_log = view.select_members([](const MemberStatus& member) {
+    return member.offer().has_log() || member.role() == ROLE_VOTER;
+  });
+  const std::size_t copy_count = Quorum::from_configuration(configuration).get_size();
+  return copy_count -
+         std::min(copy_count, (ReplicaSet(configuration.participants()) & ~with_log).count());
 }
 
 }  // namespace cedarline::directory::recovery

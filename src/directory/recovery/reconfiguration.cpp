@@ -54,13 +54,10 @@ ReplicaSet find_leaving_replicas(const Membership& membership, const ClusterView
                                       view.get_own_status().target_replica_count()));
 }
 
-bool is_subset(ReplicaSet set, ReplicaSet superset) { return (set & ~superset).none(); }
-
 std::optional<MembershipStep> plan_member_removal(const Membership& membership,
                                                   const ClusterView& view,
                                                   const MemberSummary& summary,
                                                   ReplicaSet leaving) {
-  const std::uint32_t majority_size = get_majority_size(membership.configuration);
   // Removing a running voter while a stopped one or the placeholder remains could end the quorum.
   const ReplicaSet stopped = leaving & summary.with_member & ~summary.with_running_voter;
   if (summary.has_placeholder && stopped.none() && may_remove_voter(membership, view)) {
@@ -77,21 +74,16 @@ std::optional<MembershipStep> plan_member_removal(const Membership& membership,
       return claim_removal(membership, member.id);
     }
     if (!membership.has_spare_voter() && !summary.has_placeholder &&
-        summary.with_running_voter.count() >= majority_size) {
+        membership.get_quorum().is_reached_by(summary.with_running_voter.count())) {
       return AddPlaceholder{};
     }
-  }
-  // An earlier version let the voters grow from a minority without it.
-  if (!summary.has_placeholder && summary.with_running_voter.count() >= majority_size &&
-      membership.count_voters() + 1 < membership.configuration.replica_count()) {
-    return AddPlaceholder{};
   }
   return std::nullopt;
 }
 
 /// Whether enough of the `replica_count` first replicas ask for that count, and could serve alone.
 /// A reduction needs them all, with the newest keys: only the others may know which are retired.
-/// An addition needs the added ones and one more than a majority: while it waited for an absent
+/// An addition needs the added ones, and the voters of the new count: while it waited for an absent
 /// replica, the previous count would let the voters shrink to a minority.
 bool is_ready_for_replica_count(const ClusterView& view, const Configuration& configuration,
                                 const MemberSummary& summary, std::uint32_t replica_count) {
@@ -109,16 +101,17 @@ bool is_ready_for_replica_count(const ClusterView& view, const Configuration& co
     return replica_count > 1 && ready == replicas;
   }
   return is_subset(replicas & ~make_replica_range(configuration.replica_count()), ready) &&
-         ready.count() > replica_count / 2 + 1;
+         ready.count() >= Quorum::from_replica_count(replica_count).get_voter_count_min();
 }
 
 Configuration choose_next_configuration(const Membership& membership, const ClusterView& view,
                                         const MemberSummary& summary, ReplicaSet leaving) {
   const Configuration& current = membership.configuration;
+  const Quorum quorum = membership.get_quorum();
   Configuration next = current;
   const ReplicaSet initial_voters =
       (ReplicaSet(current.initial_voters()) & ~leaving) | summary.with_voter;
-  if (initial_voters.count() >= get_majority_size(current)) {
+  if (quorum.is_reached_by(initial_voters.count())) {
     next.set_initial_voters(initial_voters.to_ulong());
   }
   // A configuration without a claim follows every removal in the log.
@@ -134,9 +127,8 @@ Configuration choose_next_configuration(const Membership& membership, const Clus
       is_ready_for_replica_count(view, current, summary, target_count)) {
     next.set_replica_count(target_count);
     next.set_resize_count(current.resize_count() + 1);
-  } else if (summary.outdated.none() &&
-             summary.with_configuration.count() >= get_majority_size(current) &&
-             membership.count_voters() + 1 >= current.replica_count()) {
+  } else if (summary.outdated.none() && quorum.is_reached_by(summary.with_configuration.count()) &&
+             membership.count_voters() >= quorum.get_voter_count_min()) {
     next.set_participants(current.participants() &
                           (ReplicaSet(current.initial_voters()) | summary.with_member).to_ulong());
   }
@@ -225,13 +217,14 @@ std::optional<MembershipStep> plan_promotion_step(const Membership& membership,
   // cannot write its configuration does not delay it.
   const bool is_return_stored =
       ReplicaSet(membership.configuration.initial_voters())[learner.address.replica_index];
-  if (!is_return_stored && 2 * summary.with_configuration.count() <= membership.count_voters()) {
+  if (!is_return_stored && !Quorum::from_voter_count(membership.count_voters())
+                                .is_reached_by(summary.with_configuration.count())) {
     return std::nullopt;
   }
   // After `recover`, the third voter of five replicas would let any two commit.
   const std::uint32_t voter_count = membership.count_voters() + 1;
-  if (!summary.has_placeholder &&
-      voter_count / 2 + 1 < std::min(voter_count, get_majority_size(membership.configuration))) {
+  if (!summary.has_placeholder && Quorum::from_voter_count(voter_count).get_size() <
+                                      std::min(voter_count, membership.get_quorum().get_size())) {
     return AddPlaceholder{};
   }
   return PromoteLearner{learner.id};

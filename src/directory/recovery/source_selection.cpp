@@ -1,7 +1,6 @@
 #include "directory/recovery/source_selection.hpp"
 
 #include <algorithm>
-#include <limits>
 #include <set>
 #include <tuple>
 
@@ -35,7 +34,7 @@ bool has_store_for_offered_log(const Offers& offers, const Offer& owner) {
 }
 
 /// Whether a majority has never had a log, and no store has followed one.
-bool is_at_origin(const Offers& offers, std::uint32_t majority_size) {
+bool is_at_origin(const Offers& offers, Quorum quorum) {
   std::uint32_t origin_count = 0;
   std::set<std::uint64_t> store_generation_ids;
   for (const Offer* offer : offers) {
@@ -48,7 +47,7 @@ bool is_at_origin(const Offers& offers, std::uint32_t majority_size) {
       store_generation_ids.insert(offer->store().generation_id());
     }
   }
-  return origin_count >= majority_size && store_generation_ids.size() == 1;
+  return quorum.is_reached_by(origin_count) && store_generation_ids.size() == 1;
 }
 
 /// Whether `offer` shows that `history_number`, or a later one, has had a leader.
@@ -86,7 +85,7 @@ std::optional<Source> select_source(const Offers& offers, bool is_forced) {
     const Offer* const highest = std::ranges::max(logs, {}, rank_offer);
     if (!is_forced ||
         std::pair(get_history_number((*newest)->store()), (*newest)->store().revision()) <=
-            std::pair(get_history_number(highest->log()), get_last_revision(*highest))) {
+            std::pair(get_history_number(highest->log()), highest->last_revision())) {
       return make_source(highest);
     }
   }
@@ -102,24 +101,18 @@ bool has_higher_log(const Offer& offer, const Offer& other) {
   return rank_log_position(offer) > rank_log_position(other);
 }
 
-std::uint64_t get_last_revision(const Offer& offer) {
-  // An earlier version does not say. Its source finds out when it builds the seed.
-  return offer.last_revision() != 0 ? offer.last_revision()
-                                    : std::numeric_limits<std::uint64_t>::max();
-}
-
 bool is_restored_after(const Offer& offer, const Offer& source) {
   return offer.generation().is_origin() && source.has_log() &&
          get_history_number(offer.generation()) > get_history_number(source.generation());
 }
 
-std::optional<std::string> find_visible_loss(const Offers& offers, std::uint32_t majority_size) {
+std::optional<std::string> find_visible_loss(const Offers& offers, Quorum quorum) {
   const auto is_faulty = [&](const Offer* offer) {
     return !offer->has_generation() || offer->is_log_damaged() ||
            is_replaced_by_origin(*offer, offers);
   };
   const auto faulty_count = std::ranges::count_if(offers, is_faulty);
-  if (faulty_count >= majority_size) {
+  if (quorum.is_reached_by(faulty_count)) {
     return fmt::format("{} of {} disks are empty or damaged", faulty_count, offers.size());
   }
   const bool has_log = std::ranges::any_of(
@@ -130,7 +123,7 @@ std::optional<std::string> find_visible_loss(const Offers& offers, std::uint32_t
   const bool had_log = std::ranges::any_of(offers, [](const Offer* offer) {
     return offer->has_generation() && !offer->generation().is_origin();
   });
-  if (had_log && !is_at_origin(offers, majority_size)) {
+  if (had_log && !is_at_origin(offers, quorum)) {
     return "no replica has a log";
   }
   const Offer& newest = **std::ranges::max_element(offers, {}, rank_store);

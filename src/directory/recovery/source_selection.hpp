@@ -22,13 +22,10 @@ std::optional<Source> select_source(const Offers& offers, bool is_forced);
 
 bool has_higher_log(const Offer& offer, const Offer& other);
 
-/// Returns the last log revision of an offer that has a log.
-std::uint64_t get_last_revision(const Offer& offer);
-
 /// Whether `offer` is an origin that `restore` wrote after the history of the log of `source`.
 bool is_restored_after(const Offer& offer, const Offer& source);
 
 /// Returns why the offers may lack an acknowledged write or an import, if they show it.
-std::optional<std::string> find_visible_loss(const Offers& offers, std::uint32_t majority_size);
+std::optional<std::string> find_visible_loss(const Offers& offers, Quorum quorum);
 
 }  // namespace cedarline::directory::recovery

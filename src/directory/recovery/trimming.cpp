@@ -54,12 +54,13 @@ std::uint64_t choose_trim_revision(const ClusterView& view, std::uint32_t voter_
     }
   }
   // There are fewer voters than a majority only after an operator's override.
-  const std::uint32_t claim_count_min = std::clamp(voter_count, 1U, view.get_majority_size());
+  const Quorum quorum = view.get_service_quorum();
+  const std::uint32_t claim_count_min = std::clamp(voter_count, 1U, quorum.get_size());
   if (claims.size() < claim_count_min) {
     return 0;
   }
   // Trimming past the newest certificate gives each copy a vote (see may_vote).
-  if (voter_count >= view.get_majority_size() &&
+  if (quorum.is_reached_by(voter_count) &&
       is_within_retention(view.get_own_status(), catch_up_log_size_max)) {
     needed_revision = std::min(needed_revision, certified_revision);
   }

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "directory/recovery/blocked_formation.hpp"
 #include "directory/recovery/configuration.hpp"
 #include "directory/recovery/loss_bound.hpp"
 #include "protocol/directory/recovery_advice.hpp"
@@ -9,18 +8,20 @@ namespace cedarline::directory {
 
 /// Returns nothing while the replicas serve, or recover by themselves, and on a removed replica.
 inline std::optional<RecoveryAdvice> find_recovery_advice(const recovery::ClusterView& view) {
-  const auto blocked = recovery::find_blocked_formation(view);
-  if (!blocked) {
+  const auto missing = recovery::find_blocked_formation(view);
+  if (!missing) {
     return std::nullopt;
   }
   const std::uint32_t replica_count = recovery::find_previous_replica_count(view);
   if (view.own_index >= std::max(replica_count, view.get_own_status().target_replica_count())) {
     return std::nullopt;
   }
+  const recovery::ReplicaSet unreachable =
+      recovery::make_replica_range(view.get_replica_count()) & ~view.get_reachable_replicas();
   return RecoveryAdvice{
       .replica_count = static_cast<std::uint8_t>(replica_count),
-      .missing_replicas = static_cast<std::uint8_t>(blocked->missing.to_ulong()),
-      .unreachable_replicas = static_cast<std::uint8_t>(blocked->unreachable.to_ulong()),
+      .missing_replicas = static_cast<std::uint8_t>(missing->to_ulong()),
+      .unreachable_replicas = static_cast<std::uint8_t>(unreachable.to_ulong()),
       .copy_count = static_cast<std::uint8_t>(recovery::count_guaranteed_copies(view))};
 }
 

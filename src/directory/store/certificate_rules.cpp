@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <limits>
 
+#include "directory/recovery/quorum.hpp"
+
 namespace cedarline::directory {
 namespace {
 
@@ -15,7 +17,7 @@ bool has_certificate(const DigestRound& round, std::uint64_t digest) {
       vote_count += round.voters() >> index & 1U;
     }
   }
-  return vote_count > round.replica_count() / 2 ||
+  return recovery::Quorum::from_replica_count(round.replica_count()).is_reached_by(vote_count) ||
          (report_count > 0 && report_count == round.replica_count());
 }
 

@@ -31,8 +31,9 @@ void wait_for_committed_entries(ReplicaState& state, const std::weak_ptr<RocksSt
       member->generation.revision_base() + member->client->read_last_revision();
   // Only after `recover` can there be too few voters for a certificate.
   const bool can_certify =
-      std::ranges::count(member->client->list_members(), false, &recovery::Member::is_learner) >
-      recovery::count_certifying_replicas(state.get_view()) / 2;
+      recovery::Quorum::from_replica_count(recovery::count_certifying_replicas(state.get_view()))
+          .is_reached_by(std::ranges::count(member->client->list_members(), false,
+                                            &recovery::Member::is_learner));
   const TimePoint deadline = state.read_clock() + catch_up_timeout;
   for (TimePoint request_time = TimePoint::min();;) {
     if (state.read_clock() >= request_time) {

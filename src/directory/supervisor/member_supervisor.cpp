@@ -67,7 +67,7 @@ std::vector<std::uint32_t> list_other_active_voters(const recovery::ClusterView&
 }
 
 bool has_quorum_without_own_member(const recovery::ClusterView& view) {
-  return list_other_active_voters(view).size() >= view.get_majority_size();
+  return view.get_service_quorum().is_reached_by(list_other_active_voters(view).size());
 }
 
 void transfer_leadership(etcd::MemberClient& client, std::uint64_t successor_id, TimePoint now,

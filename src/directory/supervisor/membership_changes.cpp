@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/check.hpp"
 #include "directory/etcd/wal.hpp"
 
 namespace cedarline::directory {
@@ -41,6 +42,8 @@ class MembershipSnapshot {
   void run_step(recovery::MembershipStep step) const {
     etcd::MemberClient& client = *member_.client;
     if (auto* write = std::get_if<recovery::WriteConfiguration>(&step)) {
+      CEDARLINE_CHECK(recovery::is_subset(write->configuration.initial_voters(),
+                                          write->configuration.participants()));
       write->configuration.set_generation_number(member_.generation.number());
       write->configuration.clear_revision();
       client.write_configuration(record_.revision, write->configuration);
@@ -94,7 +97,7 @@ rpc::AdmitResponse admit_learner(const SupervisorState& state, const rpc::AdmitR
   // A replaced machine may still run, with the index and the certificate of its successor.
   if (const recovery::ReplicaStatus* const status = view.find_status(request.replica_index());
       status == nullptr || !status->member().has_offer() ||
-      (request.offer_nonce() != 0 && request.offer_nonce() != status->member().offer().nonce())) {
+      request.offer_nonce() != status->member().offer().nonce()) {
     throw rpc::RpcError({grpc::ABORTED, "the caller does not answer at its peer address"});
   }
   const auto member = get_voting_member(state);

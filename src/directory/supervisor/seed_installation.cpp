@@ -57,13 +57,11 @@ recovery::Generation download_seed(SupervisorState& state, MemberIo& io,
 
 }  // namespace
 
-void adopt_generation(const SupervisorState& state, recovery::Generation& generation) {
+void check_replacement(const SupervisorState& state, const recovery::Generation& generation) {
   if (const auto objection = recovery::find_replacement_objection(state.get_own_status(),
                                                                   generation, state.network_id)) {
-    throw std::runtime_error(*objection);
+    throw std::runtime_error(recovery::describe_objection(*objection));
   }
-  // A replica of an earlier version sends no id.
-  generation.set_network_id(state.network_id);
 }
 
 MemberStart install_generation(SupervisorState& state, MemberIo& io,
@@ -78,7 +76,7 @@ MemberStart install_generation(SupervisorState& state, MemberIo& io,
   for (const std::uint32_t index : plan.voters) {
     start.members.push_back({index, 0});
   }
-  adopt_generation(state, start.generation);
+  check_replacement(state, start.generation);
   io.install_seed(start, source_log);
   return start;
 }

@@ -12,7 +12,7 @@ class OutdatedLogError : public std::runtime_error {
 };
 
 /// Precedes each replacement of the own log. Throws unless `generation` may replace the own data.
-void adopt_generation(const SupervisorState& state, recovery::Generation& generation);
+void check_replacement(const SupervisorState& state, const recovery::Generation& generation);
 
 /// Replaces this replica's log with the seed of a unanimous plan, which it builds or downloads.
 /// The previous log is untouched if it throws. A source may throw etcd::DamagedLogError and

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "base/check.hpp"
 #include "directory/recovery/log_comparison.hpp"
 #include "directory/supervisor/event_log.hpp"
 #include "directory/supervisor/seed_installation.hpp"
@@ -41,21 +42,12 @@ constexpr Duration relay_delay = 5s;
 
 bool is_override_contradicted(const recovery::ClusterView& view) {
   const recovery::Offer& own_offer = view.get_own_status().member().offer();
-  for (std::uint32_t index = 0; index < view.get_replica_count(); ++index) {
-    const auto& status = view.statuses[index];
-    if (recovery::is_excluded(own_offer.operator_override(), index)
-            ? status.has_value()
-            : !status || (status->member().has_offer() &&
-                          !recovery::have_same_override(own_offer, status->member().offer()))) {
-      return true;
-    }
-  }
-  return false;
-}
-
-bool is_any_relaying(const recovery::ClusterView& view) {
-  return std::ranges::any_of(
-      view.statuses, [](const auto& status) { return status && status->member().is_relaying(); });
+  const recovery::ReplicaSet differing = view.select_members([&](const auto& member) {
+    return member.has_offer() && !recovery::have_same_override(own_offer, member.offer());
+  });
+  return differing.any() ||
+         view.get_reachable_replicas() !=
+             recovery::find_included_replicas(view, own_offer.operator_override());
 }
 
 std::string describe_foreign_replica(std::uint32_t index) {
@@ -100,7 +92,9 @@ std::optional<MemberStart> StartGuard::wait_for_start(const std::stop_token& sto
     const TimePoint now = state_.read_clock();
     relay_time = voters.empty() ? relay_time : now + relay_delay;
     // Otherwise a relay that passes on no seed could let each formation begin before relay_time.
-    const bool is_relaying = now >= relay_time || (voters.empty() && is_any_relaying(view));
+    const bool is_relaying =
+        now >= relay_time ||
+        (voters.empty() && view.select_members(&recovery::MemberStatus::is_relaying).any());
     state_.member_status.modify([&](auto& status) { status.set_is_relaying(is_relaying); });
     if (is_withheld && !voters.empty()) {
       continue;
@@ -195,7 +189,7 @@ bool StartGuard::update_withholding() {
   }
   const auto reason = recovery::find_withholding_reason(view, inspection_.offer.generation());
   if (reason && !withholding_reason_) {
-    log_failure("data_withheld", *reason);
+    log_failure("data_withheld", recovery::describe_objection(*reason));
   }
   withholding_reason_ = reason;
   return reason.has_value();
@@ -307,7 +301,7 @@ void StartGuard::update_accepted_plan(const recovery::ClusterView& view) {
   auto plan = recovery::plan_formation(view);
   if (!plan) {
     reinspection_time_ = std::min(reinspection_time_, state_.read_clock() + reinspection_interval);
-    set_activity(plan.error());
+    set_activity(plan.error().description);
     return;
   }
   reinspection_time_ = no_deadline;
@@ -341,6 +335,7 @@ std::optional<MemberStart> StartGuard::try_formation(const std::stop_token& stop
   }
   const recovery::FormationPlan& plan = *accepted_plan_;
   const std::uint32_t own_index = view.own_index;
+  CEDARLINE_CHECK(state_.member_status.load().plan_id() == plan.id);
   if (offer_.is_disk_full()) {
     set_activity(disk_full_activity);
   } else if (plan.has_foreign_source()) {
@@ -433,7 +428,7 @@ std::optional<MemberStart> StartGuard::try_admission(const recovery::ClusterView
     return std::nullopt;
   }
 
-  adopt_generation(state_, *response.mutable_generation());
+  check_replacement(state_, response.generation());
   // The member id keeps others from evicting the learner, however long the disk takes.
   recovery::MemberStatus status;
   status.set_member_id(response.learner().id());

@@ -37,7 +37,7 @@ class StartGuard {
   LogInspection inspection_;
   /// The published one.
   recovery::Offer offer_;
-  std::optional<std::string> withholding_reason_;
+  std::optional<recovery::Objection> withholding_reason_;
   /// Until then, a replica that peer_addresses lacks may not have called yet, and one that has run
   /// `recover` may not have answered.
   std::optional<TimePoint> contact_deadline_;

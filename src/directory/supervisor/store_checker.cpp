@@ -13,15 +13,10 @@ constexpr Duration digest_interval_max = 5s;
 /// While clients wait. A round trip is added to it.
 constexpr Duration urgent_digest_interval = 250ms;
 
-/// The set of replicas that are known to have no store.
-std::uint32_t find_replicas_without_store(const recovery::ClusterView& view) {
-  recovery::ReplicaSet replicas;
-  for (const std::uint32_t index : recovery::list_indexes(view.get_reachable_replicas())) {
-    const recovery::StoreStatus& store = view.statuses[index]->store();
-    replicas[index] = store.is_inspected() && !store.has_open_failed() && !store.has_position() &&
-                      !store.has_closed_position();
-  }
-  return replicas.to_ulong();
+bool is_known_to_lack_store(const recovery::ReplicaStatus& status) {
+  const recovery::StoreStatus& store = status.store();
+  return store.is_inspected() && !store.has_open_failed() && !store.has_position() &&
+         !store.has_closed_position();
 }
 
 }  // namespace
@@ -55,7 +50,8 @@ void StoreChecker::request_digests_periodically(const std::stop_token& stop_toke
 void StoreChecker::poll_comparison(TimePoint now, const recovery::ClusterView& view) {
   const recovery::ReplicaStatus& own = view.get_own_status();
   std::unique_lock lock(mutex_);
-  const std::uint32_t ended_differences = find_replicas_without_store(view) & ~live_differences_;
+  const std::uint32_t ended_differences =
+      view.select_replicas(is_known_to_lack_store).to_ulong() & ~live_differences_;
   certification_.set_differing_replicas(certification_.differing_replicas() & ~ended_differences);
   if (!own.store().is_caught_up() || !own.member().has_leader()) {
     return;

@@ -18,6 +18,7 @@ class FormationTest : public testing::Test {
       get_offer(index).set_nonce(index + 1);
       *get_offer(index).mutable_generation() = get_member(view, index).generation();
       *get_offer(index).mutable_store() = get_store(view, index).position();
+      get_offer(index).set_last_revision(store_revision + 1);
       set_log(index, 2, 50);
     }
   }
@@ -33,9 +34,9 @@ class FormationTest : public testing::Test {
 
 TEST_F(FormationTest, NeedsAnOfferFromEveryReplica) {
   get_member(view, 2).clear_offer();
-  EXPECT_THAT(plan_formation(view).error(), HasSubstr("replica 2"));
+  EXPECT_THAT(plan_formation(view).error().description, HasSubstr("replica 2"));
   view.statuses[1].reset();
-  EXPECT_THAT(plan_formation(view).error(), HasSubstr("replica 1"));
+  EXPECT_THAT(plan_formation(view).error().description, HasSubstr("replica 1"));
 }
 
 TEST_F(FormationTest, RanksByGenerationThenTermThenIndex) {
@@ -94,7 +95,7 @@ TEST_F(FormationTest, StartsFromTheOriginAgainOnlyIfNoStoreHasLeftIt) {
   get_offer(0).set_is_log_damaged(true);
   EXPECT_TRUE(plan_formation(view));
   get_offer(0).mutable_store()->set_generation_id(generation_id + 1);
-  EXPECT_THAT(plan_formation(view).error(), HasSubstr("no replica has a log"));
+  EXPECT_THAT(plan_formation(view).error().description, HasSubstr("no replica has a log"));
 }
 
 TEST_F(FormationTest, FaultyMajorityNeedsEveryReplicasOverride) {
@@ -102,7 +103,7 @@ TEST_F(FormationTest, FaultyMajorityNeedsEveryReplicasOverride) {
   EXPECT_TRUE(plan_formation(view));
   get_offer(1).clear_log();
   get_offer(1).set_is_log_damaged(true);
-  EXPECT_THAT(plan_formation(view).error(), HasSubstr("2 of 3 disks"));
+  EXPECT_THAT(plan_formation(view).error().description, HasSubstr("2 of 3 disks"));
   for (std::uint32_t index = 0; index < 3; ++index) {
     EXPECT_FALSE(plan_formation(view));
     get_offer(index).mutable_operator_override();
@@ -125,7 +126,7 @@ TEST_F(FormationTest, OnlyOriginsStartWithoutALog) {
     get_offer(index).clear_log();
     get_offer(index).mutable_generation()->set_is_origin(index != 0);
   }
-  EXPECT_THAT(plan_formation(view).error(), HasSubstr("no replica has a log"));
+  EXPECT_THAT(plan_formation(view).error().description, HasSubstr("no replica has a log"));
   get_offer(0).mutable_generation()->set_is_origin(true);
   get_offer(1).mutable_store()->set_revision(store_revision + 1);
   const Generation generation = *derive_generation(*plan_formation(view), 1);

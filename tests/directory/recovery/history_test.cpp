@@ -13,6 +13,10 @@ using testing::Optional;
 
 constexpr std::uint64_t network_id = 5;
 
+std::optional<std::string> describe_reason(const std::optional<Objection>& objection) {
+  return objection ? std::optional(describe_objection(*objection)) : std::nullopt;
+}
+
 /// The replacement continues the disk's generation from store_revision.
 class ReplacementTest : public testing::Test {
  protected:
@@ -28,7 +32,9 @@ class ReplacementTest : public testing::Test {
   }
 
   StorePosition& get_position() { return *disk.mutable_store()->mutable_position(); }
-  auto find_objection() const { return find_replacement_objection(disk, replacement, network_id); }
+  auto find_objection() const {
+    return describe_reason(find_replacement_objection(disk, replacement, network_id));
+  }
 
   Generation own;
   ReplicaStatus disk;
@@ -97,9 +103,9 @@ TEST_F(ReplacementTest, DiskThatPrecedesEveryListedAncestorIsWithheld) {
   ClusterView view{.statuses = {disk, ReplicaStatus()}, .network_id = network_id};
   *get_member(view, 1).mutable_generation() = replacement;
   // Without any store, that generation is no directory, and `recover` needs this disk.
-  EXPECT_EQ(find_withholding_reason(view, own), std::nullopt);
+  EXPECT_EQ(describe_reason(find_withholding_reason(view, own)), std::nullopt);
   *get_store(view, 1).mutable_position() = make_position(replacement, 2 * store_revision);
-  EXPECT_THAT(find_withholding_reason(view, own), Optional(HasSubstr("may lack")));
+  EXPECT_THAT(describe_reason(find_withholding_reason(view, own)), Optional(HasSubstr("may lack")));
 }
 
 TEST_F(ReplacementTest, StoresThatWereDownloadedAheadOfTheirLogsAreNoFork) {
@@ -109,7 +115,7 @@ TEST_F(ReplacementTest, StoresThatWereDownloadedAheadOfTheirLogsAreNoFork) {
   ClusterView view{.statuses = {disk, disk}, .network_id = network_id};
   Generation& other = *get_member(view, 1).mutable_generation() = own;
   other.mutable_configuration()->set_replica_count(5);
-  EXPECT_EQ(find_withholding_reason(view, own), std::nullopt);
+  EXPECT_EQ(describe_reason(find_withholding_reason(view, own)), std::nullopt);
 }
 
 TEST_F(ReplacementTest, OnlyAQuorumThatTheOwnLogDoesNotContinueMakesADiskWithheld) {
@@ -124,7 +130,7 @@ TEST_F(ReplacementTest, OnlyAQuorumThatTheOwnLogDoesNotContinueMakesADiskWithhel
     *voter.mutable_member()->mutable_generation() = own;
     ClusterView view{.statuses = {disk}, .network_id = network_id};
     view.statuses.resize(1 + voter_count, voter);
-    return find_withholding_reason(view, successor);
+    return describe_reason(find_withholding_reason(view, successor));
   };
   EXPECT_EQ(find_reason(1, 1), std::nullopt);
   EXPECT_EQ(find_reason(3, 1), std::nullopt);

@@ -127,15 +127,6 @@ TEST_F(ReconfigurationRulesTest, QuorumShrinksOnlyOnceAMajorityHasStoredTheLower
   EXPECT_EQ(configuration.removed_member_id(), 13);
 }
 
-TEST_F(ReconfigurationRulesTest, VotersThatGrewFromAForcedMinorityGetThePlaceholder) {
-  absent_replicas = 0b11100;
-  membership.members.resize(2);
-  EXPECT_FALSE(plan_step());
-  absent_replicas = 0b11000;
-  membership.members.push_back({12, {2}});
-  EXPECT_TRUE(std::holds_alternative<AddPlaceholder>(plan_step().value()));
-}
-
 TEST_F(ReconfigurationRulesTest, LeaderFinishesAnotherVotersRemovalOnlyAfterATimeout) {
   configuration.set_removed_member_id(14);
   RemovalArbiter arbiter;

@@ -21,7 +21,7 @@ constexpr double message_loss_probability = 0.2;
 void FakeMember::run_until_exit(const MemberStart& start) {
   slot_ = start.slot;
   if (start.is_forced &&
-      start.members.size() < recovery::get_majority_size(start.generation.configuration())) {
+      start.members.size() < start.generation.configuration().replica_count() / 2 + 1) {
     environment_.forced_voter_indexes.try_emplace(start.generation.id());
   }
   environment_.wait_for_disk(replica_index_);
@@ -221,7 +221,7 @@ void FakeMember::check_copy_count() {
     }
   }
   // `recover` lets a minority serve. Each of its replicas then holds each entry.
-  std::size_t expected_count = recovery::get_majority_size(configuration);
+  std::size_t expected_count = configuration.replica_count() / 2 + 1;
   if (const auto forced = environment_.forced_voter_indexes.find(generation.id());
       forced != environment_.forced_voter_indexes.end()) {
     for (const Member& member : database_.members) {

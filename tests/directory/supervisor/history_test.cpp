@@ -1,7 +1,6 @@
 // Disks and machines from another network, time or history, and the operator's commands.
 #include <gmock/gmock.h>
 
-#include "directory/recovery/blocked_formation.hpp"
 #include "directory/recovery/configuration.hpp"
 #include "directory/recovery/loss_bound.hpp"
 #include "directory/recovery/reconfiguration.hpp"

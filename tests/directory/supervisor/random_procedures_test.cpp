@@ -4,7 +4,6 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
-#include "directory/recovery/blocked_formation.hpp"
 #include "directory/recovery/loss_bound.hpp"
 #include "directory/recovery/reconfiguration.hpp"
 #include "directory/supervisor/event_log.hpp"
