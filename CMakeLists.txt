@@ -6,8 +6,11 @@ set(CMAKE_CXX_STANDARD_REQUIRED ON)
 set(CMAKE_CXX_EXTENSIONS OFF)
 set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
-add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers
-                    -fno-semantic-interposition)
+# A new warning of an untested compiler must not stop the build.
+string(REGEX MATCH "^(GNU 12|GNU 14|Clang 19)\\." tested_compiler
+             "${CMAKE_CXX_COMPILER_ID} ${CMAKE_CXX_COMPILER_VERSION}")
+add_compile_options(-Wall -Wextra $<$<BOOL:${tested_compiler}>:-Werror>
+                    -Wno-missing-field-initializers -fno-semantic-interposition)
 # GCC 12 reports false positives for these inside libstdc++ when it optimizes.
 add_compile_options("$<$<CXX_COMPILER_ID:GNU>:-Wno-restrict;-Wno-maybe-uninitialized>"
                     "$<$<CXX_COMPILER_ID:GNU>:-Wno-stringop-overflow;-Wno-array-bounds>")

@@ -43,9 +43,9 @@ set(CPACK_DEBIAN_CLIENT_PACKAGE_DEPENDS adduser)
 
 set(CPACK_COMPONENT_DIRECTORY_DESCRIPTION "The directory replica and the operator's commands.")
 set(CPACK_COMPONENT_DIRECTORY_DEPENDS client)
-# A replica reads the write-ahead log of etcd 3.4, and passes that version's flags.
+# A replica reads the write-ahead log of etcd 3.4 and 3.5, and passes their flags.
 set(CPACK_DEBIAN_DIRECTORY_PACKAGE_DEPENDS
-    "adduser, etcd-client, etcd-server (>= 3.4.23), etcd-server (<< 3.5)")
+    "adduser, etcd-client, etcd-server (>= 3.4.23), etcd-server (<< 3.6)")
 
 set(CPACK_COMPONENT_HARNESS_DESCRIPTION "The storm harness, the simulator and the checker.")
 set(CPACK_COMPONENT_HARNESS_DEPENDS directory)

@@ -28,7 +28,8 @@ def install_mock(directory: Path, program: str, version_line: str) -> None:
 
 
 @pytest.mark.parametrize("program, version_line", [
-    ("etcd", "etcd Version: 3.5.16"), ("etcd", "etcd Version: 3.4.22"), ("etcd", "unknown"),
+    ("etcd", "etcd Version: 3.6.0"), ("etcd", "etcd Version: 3.5.15"),
+    ("etcd", "etcd Version: 3.4.22"), ("etcd", "unknown"),
     ("etcdctl", "etcdctl version: 3.6.23")])
 def test_unsupported_version_is_refused(tmp_path: Path, program: str, version_line: str) -> None:
     replica, = Cluster(tmp_path / "cluster", 1).replicas
@@ -37,7 +38,8 @@ def test_unsupported_version_is_refused(tmp_path: Path, program: str, version_li
                              "directory", "--config", replica.config_file],
                             capture_output=True, text=True, timeout=DEFAULT_TIMEOUT, check=False)
     assert result.returncode == 2
-    assert version_line in result.stderr and "only etcd 3.4.23 and later 3.4" in result.stderr
+    assert version_line in result.stderr
+    assert "3.4 from 3.4.23 and 3.5 from 3.5.16" in result.stderr
 
 
 def test_upgrade_of_etcd_under_a_running_replica_is_refused(tmp_path: Path) -> None:
@@ -45,11 +47,11 @@ def test_upgrade_of_etcd_under_a_running_replica_is_refused(tmp_path: Path) -> N
         replica, = cluster.replicas
         replica.command_prefix = ["env", f"PATH={tmp_path}:{os.environ['PATH']}"]
         start_replicas([replica])
-        install_mock(tmp_path, "etcd", "etcd Version: 3.5.16")
+        install_mock(tmp_path, "etcd", "etcd Version: 3.6.0")
         member_pid, = replica.list_child_pids()
         psutil.Process(member_pid).kill()
         assert replica.process and replica.process.wait(DEFAULT_TIMEOUT) == 2
-        assert "3.5.16" in replica.log_file.read_text()
+        assert "3.6.0" in replica.log_file.read_text()
 
 
 def exchange_bytes(connection: socket.socket, request: bytes) -> bytes:
@@ -68,10 +70,15 @@ def list_listening_ports(pid: int) -> set[int]:
             if entry.status == psutil.CONN_LISTEN}
 
 
-def test_no_port_of_the_log_answers_without_a_certificate(cluster: Cluster) -> None:
+def make_client_context() -> ssl.SSLContext:
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     context.check_hostname = False
     context.verify_mode = ssl.CERT_NONE
+    return context
+
+
+def test_no_port_of_the_log_answers_without_a_certificate(cluster: Cluster) -> None:
+    context = make_client_context()
     context.set_alpn_protocols(["h2", "http/1.1"])
     # A restarted replica's member has the second slot, and so the second port.
     cluster.replicas[2].stop_process()
@@ -91,19 +98,22 @@ def test_no_port_of_the_log_answers_without_a_certificate(cluster: Cluster) -> N
 
 
 @pytest.mark.parametrize("cluster", [1], indirect=True)
-def test_member_that_listens_without_tls_is_not_exposed(cluster: Cluster) -> None:
+def test_only_a_replica_of_this_network_reaches_etcd(cluster: Cluster, tmp_path: Path) -> None:
     replica, = cluster.replicas
-    socket_path, = replica.directory.rglob("replica-0:0")
-    # The mock has the socket of the unused slot. Its path may be too long for bind.
-    with socket.socket(socket.AF_UNIX) as listener, contextlib.chdir(socket_path.parent):
-        listener.bind("replica-0:1")
-        listener.listen()
-        listener.settimeout(DEFAULT_TIMEOUT)
-        for request, expected_input in ((HTTP_REQUEST, b""), (b"\x16\3\1", b"\x16\3\1")):
-            with connect_to_port(replica, PEER_PORT + 2) as client:
-                client.sendall(request)
-                with listener.accept()[0] as server:
-                    assert server.recv(4096) == expected_input
-                    with contextlib.suppress(ConnectionError):
-                        server.sendall(b"HTTP/1.0 400 Bad Request\r\n\r\n")
-                    assert not exchange_bytes(client, b"")
+    foreign_replica, = Cluster(tmp_path / "foreign", 1).replicas
+
+    def request_version(certificate_owner: Replica | None) -> bytes:
+        context = make_client_context()
+        if certificate_owner:
+            keys = certificate_owner.directory / "keys"
+            context.load_cert_chain(keys / "replica.crt", keys / "replica.key")
+        with contextlib.suppress(ConnectionError, ssl.SSLError):
+            connection = context.wrap_socket(connect_to_port(replica, PEER_PORT + 1))
+            return exchange_bytes(connection, HTTP_REQUEST)
+        return b""
+
+    assert b"etcdserver" in request_version(replica)
+    assert not request_version(foreign_replica)
+    assert not request_version(None)
+    plaintext_reply = exchange_bytes(connect_to_port(replica, PEER_PORT + 1), HTTP_REQUEST)
+    assert plaintext_reply[:2] in (b"", TLS_ALERT)

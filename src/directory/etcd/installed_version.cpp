@@ -2,6 +2,8 @@
 
 #include <sys/mman.h>
 
+#include <algorithm>
+#include <array>
 #include <cstdio>
 
 #include <fmt/format.h>
@@ -13,10 +15,8 @@
 namespace cedarline::directory::etcd {
 namespace {
 
-/// The Debian package requires the same range.
-constexpr unsigned major_version = 3;
-constexpr unsigned minor_version = 4;
-constexpr unsigned patch_version_min = 23;
+/// The oldest release of each supported series. They are those of Debian 12 and 13.
+constexpr std::array<std::array<unsigned, 3>, 2> oldest_versions{{{3, 4, 23}, {3, 5, 16}}};
 constexpr Duration command_timeout = 1min;
 
 /// Returns the standard output, or nothing if the command fails.
@@ -48,12 +48,16 @@ bool check_version(const std::string& program, const std::string& argument) {
   unsigned major = 0;
   unsigned minor = 0;
   unsigned patch = 0;
+  const auto is_in_series = [&](const std::array<unsigned, 3>& oldest) {
+    return major == oldest[0] && minor == oldest[1] && patch >= oldest[2];
+  };
   if (std::sscanf(line.c_str(), "%*[^:]: %4u.%4u.%4u", &major, &minor, &patch) != 3 ||
-      major != major_version || minor != minor_version || patch < patch_version_min) {
+      std::ranges::none_of(oldest_versions, is_in_series)) {
     throw InputError(fmt::format(
-        "`{0} {1}` prints \"{2}\", but a replica supports only etcd {3}.{4}.{5} and later {3}.{4} "
-        "releases: put such a {0} first in PATH",
-        program, argument, line, major_version, minor_version, patch_version_min));
+        "`{0} {1}` prints \"{2}\", but a replica supports only etcd 3.4 from {3} and 3.5 from {4}: "
+        "put such a {0} first in PATH",
+        program, argument, line, fmt::join(oldest_versions[0], "."),
+        fmt::join(oldest_versions[1], ".")));
   }
   return true;
 }

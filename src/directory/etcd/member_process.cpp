@@ -45,11 +45,9 @@ std::vector<std::string> make_common_command(const Host& host, const fs::path& d
           fmt::format("--quota-backend-bytes={}", quota_size), "--pre-vote=true", "--max-wals=2",
           "--max-snapshots=2",
           // The check refuses a learner while any voter is down. plan_admission_step replaces it.
-          "--strict-reconfig-check=false",
-          // Certificates name replicas, not addresses. The chain of trust is still verified.
-          "--experimental-peer-skip-client-san-verification=true", "--enable-grpc-gateway=false",
-          "--logger=zap", "--log-level=error", "--log-outputs=stderr",
-          "--peer-client-cert-auth=true", "--peer-trusted-ca-file=" + tls_files.authority.string(),
+          "--strict-reconfig-check=false", "--enable-grpc-gateway=false", "--logger=zap",
+          "--log-level=error", "--log-outputs=stderr",
+          "--peer-trusted-ca-file=" + tls_files.authority.string(),
           "--peer-cert-file=" + tls_files.certificate.string(),
           "--peer-key-file=" + tls_files.private_key.string()};
 }
@@ -116,7 +114,9 @@ std::unique_ptr<MemberProcess> MemberProcess::start_clustered(
   flags.push_back(fmt::format("--heartbeat-interval={}",
                               election_timeout / heartbeats_per_election_timeout / 1ms));
   flags.emplace_back("--initial-cluster-state=existing");
-  flags.push_back("--listen-peer-urls=" + format_peer_url({host.get_replica_index(), slot}));
+  // The supervisor has verified the certificate of each connection to this socket.
+  flags.push_back("--listen-peer-urls=unix://" +
+                  get_peer_socket_name({host.get_replica_index(), slot}));
   return std::make_unique<MemberProcess>(host, data_directory, flags);
 }
 

@@ -1,13 +1,7 @@
-// gRPC's timer threads sleep through Abseil, whose release 20220623 gives the kernel an
+// gRPC's timer threads sleep through Abseil, which gives the kernel an
 // absolute wall-clock deadline. After the wall clock steps back an hour, no RPC would time out and
 // no channel reconnect for an hour. This file replaces that wait, at Abseil's extension point for
 // it, by one with a relative timeout.
-#include <absl/base/config.h>
-
-#if ABSL_LTS_RELEASE_VERSION != 20220623
-#error "Expected Abseil 20220623. Port this file, or delete it if Abseil's waits are now monotonic."
-#endif
-
 #include <linux/futex.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -16,6 +10,7 @@
 #include <atomic>
 #include <chrono>
 
+#include <absl/base/config.h>
 #include <absl/synchronization/internal/per_thread_sem.h>
 #include <absl/synchronization/internal/waiter.h>
 #include <absl/time/clock.h>

@@ -48,6 +48,8 @@ class NullLogger final : public rocksdb::Logger {
 
 void set_table_format(rocksdb::Options& options, std::shared_ptr<rocksdb::Cache> block_cache) {
   rocksdb::BlockBasedTableOptions table_options;
+  // RocksDB 9 defaults to 6, which a replica on Debian 12 could not read from a checkpoint.
+  table_options.format_version = 5;
   table_options.no_block_cache = block_cache == nullptr;
   table_options.block_cache = std::move(block_cache);
   table_options.filter_policy.reset(rocksdb::NewBloomFilterPolicy(filter_bits_per_key));

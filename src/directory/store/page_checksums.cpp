@@ -5,6 +5,7 @@
 
 #include <fmt/format.h>
 #include <rocksdb/file_system.h>
+#include <rocksdb/version.h>
 
 #include "directory/disk/checksum.hpp"
 #include "wire/codec.hpp"
@@ -141,6 +142,12 @@ class TableWriter final : public rocksdb::FSWritableFileOwnerWrapper {
   bool has_trailer_ = false;
 };
 
+#if ROCKSDB_MAJOR >= 9
+using ReadCallback = std::function<void(rocksdb::FSReadRequest&, void*)>;
+#else
+using ReadCallback = std::function<void(const rocksdb::FSReadRequest&, void*)>;
+#endif
+
 class TableReader final : public rocksdb::FSRandomAccessFileOwnerWrapper {
  public:
   TableReader(std::unique_ptr<FSRandomAccessFile> file, std::string path, std::uint64_t size)
@@ -193,9 +200,8 @@ class TableReader final : public rocksdb::FSRandomAccessFileOwnerWrapper {
   }
 
   IOStatus ReadAsync(rocksdb::FSReadRequest& request, const IOOptions& options,
-                     std::function<void(const rocksdb::FSReadRequest&, void*)> callback,
-                     void* argument, void** handle, rocksdb::IOHandleDeleter* deleter,
-                     IODebugContext* context) override {
+                     ReadCallback callback, void* argument, void** handle,
+                     rocksdb::IOHandleDeleter* deleter, IODebugContext* context) override {
     // NOLINTNEXTLINE(bugprone-parent-virtual-call)
     return FSRandomAccessFile::ReadAsync(request, options, std::move(callback), argument, handle,
                                          deleter, context);

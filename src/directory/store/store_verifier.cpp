@@ -6,6 +6,7 @@
 #include <fmt/format.h>
 #include <rocksdb/convenience.h>
 #include <rocksdb/snapshot.h>
+#include <rocksdb/version.h>
 
 #include "directory/store/pacing_rate_limiter.hpp"
 #include "directory/store/table_footer.hpp"
@@ -26,7 +27,14 @@ bool supports_direct_reads(const std::string& path) {
 /// No file of the store is deleted or truncated while the result exists.
 auto pin_files(rocksdb::DB& instance) {
   check_status(instance.DisableFileDeletions());
-  return absl::Cleanup([&instance] { instance.EnableFileDeletions(false).PermitUncheckedError(); });
+  return absl::Cleanup([&instance] {
+#if ROCKSDB_MAJOR >= 9
+    instance.EnableFileDeletions().PermitUncheckedError();
+#else
+    // The default would also end the pins of other callers.
+    instance.EnableFileDeletions(/*force=*/false).PermitUncheckedError();
+#endif
+  });
 }
 
 }  // namespace

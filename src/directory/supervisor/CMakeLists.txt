@@ -1,2 +1,3 @@
+find_package(OpenSSL REQUIRED)
 cedarline_add_library(cedarline_supervisor cedarline_etcd cedarline_transfer
-                      nlohmann_json::nlohmann_json spdlog::spdlog)
+                      nlohmann_json::nlohmann_json OpenSSL::SSL spdlog::spdlog)

@@ -10,6 +10,7 @@
 #include <asio/ip/tcp.hpp>
 #include <asio/local/stream_protocol.hpp>
 #include <asio/post.hpp>
+#include <asio/ssl.hpp>
 #include <asio/steady_timer.hpp>
 #include <asio/write.hpp>
 
@@ -65,6 +66,8 @@ struct Connection {
   SnapshotGate& gate;
   UnixProtocol::socket local_socket;
   asio::ip::tcp::socket remote_socket;
+  /// Only if the other replica has opened the connection.
+  std::optional<asio::ssl::stream<asio::ip::tcp::socket&>> tls_stream;
   asio::steady_timer gate_timer{local_socket.get_executor()};
   /// Null if the other replica has opened the connection.
   const PeerMonitor* peer = nullptr;
@@ -86,30 +89,26 @@ void wait_for_open_gate(const std::shared_ptr<Connection>& connection, const Cal
       [=](std::error_code) { wait_for_open_gate(connection, callback); });
 }
 
-/// Whether a stream that starts with `first_byte` is TLS: with a handshake record or an alert. No
-/// other is forwarded in either direction, so an etcd that ignores its TLS flags is unreachable.
-bool is_tls_record_type(char first_byte) { return first_byte == 22 || first_byte == 21; }
-
 template <typename Input, typename Output>
 void copy_stream(const std::shared_ptr<Connection>& connection, Input& input, Output& output,
-                 CopyBuffer& buffer, bool is_first_read = true) {
+                 CopyBuffer& buffer) {
   const auto handle_write = [&, connection](std::error_code error, std::size_t) {
-    error ? connection->close_sockets() : copy_stream(connection, input, output, buffer, false);
+    error ? connection->close_sockets() : copy_stream(connection, input, output, buffer);
   };
-  input.async_read_some(asio::buffer(buffer), [&, connection, handle_write, is_first_read](
-                                                  std::error_code error, std::size_t size) {
-    const auto write_output = [&, size, handle_write] {
-      asio::async_write(output, asio::buffer(buffer, size), handle_write);
-    };
-    if (error || (is_first_read && !is_tls_record_type(buffer[0]))) {
-      connection->close_sockets();
-    } else if (&buffer == &connection->incoming_buffer) {
-      connection->last_input_time = runtime::read_boot_clock();
-      write_output();
-    } else {
-      wait_for_open_gate(connection, write_output);
-    }
-  });
+  input.async_read_some(asio::buffer(buffer),
+                        [&, connection, handle_write](std::error_code error, std::size_t size) {
+                          const auto write_output = [&, size, handle_write] {
+                            asio::async_write(output, asio::buffer(buffer, size), handle_write);
+                          };
+                          if (error) {
+                            connection->close_sockets();
+                          } else if (&buffer == &connection->incoming_buffer) {
+                            connection->last_input_time = runtime::read_boot_clock();
+                            write_output();
+                          } else {
+                            wait_for_open_gate(connection, write_output);
+                          }
+                        });
 }
 
 void copy_streams(const std::shared_ptr<Connection>& connection, std::error_code connect_error) {
@@ -118,10 +117,24 @@ void copy_streams(const std::shared_ptr<Connection>& connection, std::error_code
   }
   std::error_code ignored;
   std::ignore = connection->remote_socket.set_option(asio::ip::tcp::no_delay(true), ignored);
-  copy_stream(connection, connection->local_socket, connection->remote_socket,
-              connection->outgoing_buffer);
-  copy_stream(connection, connection->remote_socket, connection->local_socket,
-              connection->incoming_buffer);
+  const auto copy_both_directions = [&](auto& remote_stream) {
+    copy_stream(connection, connection->local_socket, remote_stream, connection->outgoing_buffer);
+    copy_stream(connection, remote_stream, connection->local_socket, connection->incoming_buffer);
+  };
+  connection->tls_stream ? copy_both_directions(*connection->tls_stream)
+                         : copy_both_directions(connection->remote_socket);
+}
+
+/// It accepts only the certificates of the replicas' authority.
+asio::ssl::context create_server_context(const rpc::TlsFiles& files) {
+  asio::ssl::context context(asio::ssl::context::tls_server);
+  // etcd 3.4 offers no later version.
+  SSL_CTX_set_min_proto_version(context.native_handle(), TLS1_2_VERSION);
+  context.use_certificate_chain_file(files.certificate);
+  context.use_private_key_file(files.private_key, asio::ssl::context::pem);
+  context.load_verify_file(files.authority);
+  context.set_verify_mode(asio::ssl::verify_peer | asio::ssl::verify_fail_if_no_peer_cert);
+  return context;
 }
 
 void start_connection(const std::shared_ptr<Connection>& connection, std::uint32_t slot) {
@@ -212,8 +225,13 @@ class PeerForwarder::Worker {
       }
       accepted.release();
       const auto connection = std::make_shared<Connection>(state_.snapshot_gate, std::move(socket));
-      connection->local_socket.async_connect(socket_path,
-                                             std::bind_front(copy_streams, connection));
+      connection->tls_stream.emplace(connection->remote_socket, tls_context_)
+          .async_handshake(asio::ssl::stream_base::server, [=](std::error_code error) {
+            if (!error) {
+              connection->local_socket.async_connect(socket_path,
+                                                     std::bind_front(copy_streams, connection));
+            }
+          });
     });
   }
 
@@ -250,6 +268,7 @@ class PeerForwarder::Worker {
   }
 
   ReplicaState& state_;
+  asio::ssl::context tls_context_ = create_server_context(state_.host.get_tls_files());
   asio::io_context io_context_{1};
   asio::steady_timer silence_timer_{io_context_};
   std::list<Listener> listeners_;

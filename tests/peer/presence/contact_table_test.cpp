@@ -1,8 +1,8 @@
 #include "peer/presence/contact_table.hpp"
 
-#include <absl/strings/escaping.h>
 #include <gtest/gtest.h>
 
+#include "config/values.hpp"
 #include "crypto/user_name.hpp"
 
 namespace cedarline::presence {
@@ -60,10 +60,12 @@ TEST(ContactTableTest, PoolDoesNotPassAKeyToAnotherTable) {
 }
 
 TEST(ContactTableTest, OpensARecordThatCommitFf51f76Wrote) {
-  const std::string record = absl::HexStringToBytes(
+  constexpr std::string_view hex_record =
       "0394c5b539044c11c502000000400000000100000052933869afe6da364bc55f891f7b937501000000ffb3150202"
-      "131bb293f70b3d662b0404d7dada2864616e6e");
-  const ContactTable table = ContactTable::parse_record(nullptr, as_byte_view(record)).value();
+      "131bb293f70b3d662b0404d7dada2864616e6e";
+  Bytes record(hex_record.size() / 2);
+  ASSERT_TRUE(config::parse_hex(hex_record, record));
+  const ContactTable table = ContactTable::parse_record(nullptr, record).value();
   EXPECT_EQ(table.get_header().owner, crypto::derive_user_id("watcher"));
   EXPECT_EQ(table.get_header().list_version, 2);
   EXPECT_EQ(table.get_header().own_key.version, 1);
