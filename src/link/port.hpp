@@ -41,8 +41,11 @@ enum class Channel : std::uint8_t {
   network_update,
   /// The lookups, pings and short responses of the index, which must not wait for its bulk traffic.
   presence_priority,
+  witness_client,
+  witness_server,
+  roster_gossip,
 };
-inline constexpr std::size_t channel_count = to_underlying(Channel::presence_priority) + 1;
+inline constexpr std::size_t channel_count = to_underlying(Channel::roster_gossip) + 1;
 
 constexpr bool is_open_without_ticket(Channel channel) {
   return channel == Channel::tunnel_server || channel == Channel::network_update;
@@ -57,7 +60,8 @@ constexpr TrafficClass get_traffic_class(Channel channel) {
     return TrafficClass::relay_setup;
   }
   const bool is_attachment = channel == attachment_client || channel == attachment_server ||
-                             channel == reachability || channel == pool_gossip;
+                             channel == reachability || channel == pool_gossip ||
+                             channel == roster_gossip;
   return is_attachment ? TrafficClass::attachment : TrafficClass::call_setup;
 }
 

@@ -27,9 +27,12 @@ enum class StateKey : std::uint8_t {
   supernode_cache,
   uptime_history,
   installation,
-  network
+  network,
+  witness,        ///< The witness key, and the changes since witness_table.
+  witness_table,  ///< Some megabytes.
+  rosters
 };
-inline constexpr std::size_t state_key_count = to_underlying(StateKey::network) + 1;
+inline constexpr std::size_t state_key_count = to_underlying(StateKey::rosters) + 1;
 
 /// An immutable value that can be encoded as a record.
 class EncodableRecord {

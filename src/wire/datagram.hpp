@@ -15,6 +15,7 @@ enum class Family : std::uint8_t {
   media,         ///< To an end of a call, from the other end or a relay.
   relay,         ///< To a relay, from an end of a call.
   uplink,        ///< The probes that measure a peer's uplink.
+  witness,       ///< Rosters, and between a supernode and a witness.
 };
 
 inline constexpr std::size_t header_size = 3;
@@ -32,7 +33,7 @@ void write_header(Writer& writer, Family family, Type type) {
 /// Returns nothing for a bad size, another wire version or an unknown family.
 inline std::optional<Header> parse_header(ByteView datagram) {
   if (datagram.size() < header_size || datagram.size() > datagram_size_max ||
-      datagram[0] != wire_version || datagram[1] > static_cast<std::uint8_t>(Family::uplink)) {
+      datagram[0] != wire_version || datagram[1] > static_cast<std::uint8_t>(Family::witness)) {
     return std::nullopt;
   }
   return Header{static_cast<Family>(datagram[1]), datagram[2]};

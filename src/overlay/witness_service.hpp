@@ -1,0 +1,39 @@
+// The witnesses, as a client's components see them. See docs/witnesses.md.
+#pragma once
+
+#include "overlay/services.hpp"
+
+namespace cedarline::overlay {
+
+struct WitnessPermit {
+  /// witness::permit_lifetime after the request was first sent.
+  TimePoint expiry;
+};
+
+/// Each call draws a nonce, asks one attachment, and the others when that one is overdue. It
+/// repeats the request until command_timeout, and waits that long for a first attachment. All
+/// signatures are verified here. The errors are:
+/// - `superseded`: a quorum holds a later session of this user. Change::superseded is not
+/// broadcast.
+/// - `cancelled`: the same for the caller, who has been replaced or has signed out.
+/// - `blocked`: this device has confirmed a later `list_version`, so its list may lack a block.
+/// - `unavailable`: no quorum answered. It follows at once if no attachment holds a roster.
+class WitnessService {
+ public:
+  virtual ~WitnessService() = default;
+
+  /// Asks whether both `caller` and `callee`, which is this peer's session, are current.
+  /// `list_version` is that of the stored block list.
+  virtual void request_permit(TimePoint now, const link::SessionId& caller,
+                              const link::SessionId& callee, std::uint32_t list_version,
+                              Callback<WitnessPermit> callback) = 0;
+
+  /// Has the witnesses store `ticket`, which names this process's keys, and `list_version`, so that
+  /// they refuse earlier ones. It succeeds when witness::permit_quorum of them have. The service
+  /// then continues until witness::fence_quorum have, the next call, or the session's end; it also
+  /// does so after `unavailable`, unless there is no roster.
+  virtual void confirm_ticket(TimePoint now, const crypto::Ticket& ticket,
+                              std::uint32_t list_version, Callback<> callback) = 0;
+};
+
+}  // namespace cedarline::overlay

@@ -1,0 +1,147 @@
+#include "protocol/witness/permit.hpp"
+
+#include <algorithm>
+
+namespace cedarline::witness {
+namespace {
+
+constexpr std::uint8_t vouching_flag = 0x80;
+
+std::uint8_t encode_flags(const Attestation& attestation) {
+  return to_underlying(attestation.verdict) | (attestation.is_vouching ? vouching_flag : 0);
+}
+
+wire::Writer encode_signed_content(const Question& question, const RosterId& roster,
+                                   const Attestation& attestation) {
+  wire::Writer content;
+  write_question(content.write_bytes(as_byte_view("cedarline attestation")), question);
+  write_roster_id(content, roster);
+  content.write(encode_flags(attestation));
+  return content;
+}
+
+std::optional<Decision> verify_evidence(const crypto::Suite& suite,
+                                        std::span<const crypto::PublicKey> ticket_keys,
+                                        const Question& question, const Evidence& evidence) {
+  if (evidence.attestations.size() < permit_quorum ||
+      !verify_roster(suite, ticket_keys, evidence.roster)) {
+    return std::nullopt;
+  }
+  Tally tally;
+  for (const Attestation& attestation : evidence.attestations) {
+    tally.add_attestation(suite, question, evidence.roster, attestation);
+  }
+  const auto verdict = tally.get_verdict();
+  return verdict ? std::optional<Decision>({*verdict, tally.count_attestations(*verdict)})
+                 : std::nullopt;
+}
+
+}  // namespace
+
+Attestation sign_attestation(const crypto::Suite& suite, const crypto::SigningKeyPair& keys,
+                             const Question& question, const RosterId& roster, Verdict verdict,
+                             bool is_vouching) {
+  Attestation attestation{keys.public_key, verdict, is_vouching};
+  attestation.signature =
+      suite.sign_message(keys, encode_signed_content(question, roster, attestation).get_view());
+  return attestation;
+}
+
+void write_question(wire::Writer& writer, const Question& question) {
+  writer.write(question.purpose, question.nonce, question.caller, question.callee,
+               question.list_version);
+}
+
+std::optional<Question> read_question(wire::Reader& reader) {
+  const Question question{reader.read<Purpose>(), reader.read<Nonce>(),
+                          reader.read<link::SessionId>(), reader.read<link::SessionId>(),
+                          reader.read<std::uint32_t>()};
+  const bool has_valid_purpose =
+      question.purpose == Purpose::ring ||
+      (question.purpose == Purpose::confirmation && question.caller == question.callee);
+  return reader.is_valid() && has_valid_purpose ? std::optional(question) : std::nullopt;
+}
+
+void write_attestation(wire::Writer& writer, const Attestation& attestation) {
+  writer.write(attestation.key, encode_flags(attestation), attestation.signature);
+}
+
+std::optional<Attestation> read_attestation(wire::Reader& reader) {
+  const auto key = reader.read<crypto::PublicKey>();
+  const auto flags = reader.read<std::uint8_t>();
+  const auto signature = reader.read<crypto::Signature>();
+  const std::uint8_t verdict = flags & ~vouching_flag;
+  if (!reader.is_valid() || verdict >= verdict_count) {
+    return std::nullopt;
+  }
+  return Attestation{key, Verdict{verdict}, (flags & vouching_flag) != 0, signature};
+}
+
+bool Tally::add_attestation(const crypto::Suite& suite, const Question& question,
+                            const Roster& roster, const Attestation& attestation) {
+  const auto member_index = roster.find_member_index(compute_member_id(suite, attestation.key));
+  if (!member_index || has_member(*member_index) ||
+      !suite.verify_signature(attestation.key,
+                              encode_signed_content(question, roster.id, attestation).get_view(),
+                              attestation.signature)) {
+    return false;
+  }
+  member_mask_ |= std::uint64_t{1} << *member_index;
+  attestations_.push_back(attestation);
+  return true;
+}
+
+std::size_t Tally::count_attestations(Verdict verdict) const {
+  return std::ranges::count(attestations_, verdict, &Attestation::verdict);
+}
+
+std::optional<Verdict> Tally::get_verdict() const {
+  // A fence that is under way can leave a quorum for each of two verdicts. The refusal is newer.
+  for (std::uint8_t index = verdict_count; index-- > 0;) {
+    const Verdict verdict{index};
+    const std::size_t voucher_count =
+        std::ranges::count_if(attestations_, [&](const Attestation& attestation) {
+          return attestation.verdict == verdict && attestation.is_vouching;
+        });
+    if (count_attestations(verdict) >= permit_quorum && voucher_count >= voucher_quorum) {
+      return verdict;
+    }
+  }
+  return std::nullopt;
+}
+
+std::vector<Attestation> Tally::select_attestations(Verdict verdict, std::size_t count) const {
+  std::vector<Attestation> selected;
+  std::ranges::copy_if(attestations_, std::back_inserter(selected),
+                       [&](const Attestation& other) { return other.verdict == verdict; });
+  std::ranges::stable_partition(selected, &Attestation::is_vouching);
+  selected.resize(std::min(selected.size(), count));
+  return selected;
+}
+
+std::optional<Decision> verify_permit(const crypto::Suite& suite,
+                                      std::span<const crypto::PublicKey> ticket_keys,
+                                      const Question& question,
+                                      std::span<const Evidence> evidence) {
+  std::size_t caller_count = 0;
+  std::size_t callee_count = 0;
+  for (const Evidence& item : evidence) {
+    const auto decision = verify_evidence(suite, ticket_keys, question, item);
+    if (!decision) {
+      continue;
+    }
+    const bool has_caller = item.roster.range.contains(question.caller.user);
+    const bool has_callee = item.roster.range.contains(question.callee.user);
+    if (decision->verdict == Verdict::granted) {
+      caller_count = std::max(caller_count, has_caller ? decision->signer_count : 0);
+      callee_count = std::max(callee_count, has_callee ? decision->signer_count : 0);
+    } else if (decision->verdict == Verdict::caller_superseded ? has_caller : has_callee) {
+      return decision;
+    }
+  }
+  const std::size_t signer_count = std::min(caller_count, callee_count);
+  return signer_count > 0 ? std::optional<Decision>({Verdict::granted, signer_count})
+                          : std::nullopt;
+}
+
+}  // namespace cedarline::witness

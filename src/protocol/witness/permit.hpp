@@ -1,0 +1,108 @@
+// What witnesses sign, and when their signatures amount to a permit.
+#pragma once
+
+#include <vector>
+
+#include "link/port.hpp"
+#include "protocol/witness/roster.hpp"
+
+namespace cedarline::witness {
+
+using Nonce = ByteArray<16>;
+
+/// The values are signed: append only.
+enum class Purpose : std::uint8_t {
+  ring,
+  /// The witness has synced the callee's ticket and list version. The caller is the callee.
+  confirmation,
+};
+
+/// What a callee asks the witnesses of both users.
+struct Question {
+  Purpose purpose{};
+  Nonce nonce{};
+  link::SessionId caller;
+  link::SessionId callee;
+  /// Of the callee's stored block list.
+  std::uint32_t list_version = 0;
+  bool operator==(const Question&) const = default;
+};
+
+/// A witness judges only the users in its roster's range. The values are signed: append only.
+enum class Verdict : std::uint8_t {
+  granted,
+  callee_superseded,
+  caller_superseded,
+  /// The callee has confirmed a later list version.
+  list_outdated,
+};
+inline constexpr std::size_t verdict_count = to_underlying(Verdict::list_outdated) + 1;
+
+/// One witness's signed answer. The signature also covers the question and the roster's id.
+struct Attestation {
+  crypto::PublicKey key{};
+  Verdict verdict{};
+  /// The witness holds a lease for the roster.
+  bool is_vouching = false;
+  crypto::Signature signature{};
+  bool operator==(const Attestation&) const = default;
+};
+
+inline constexpr std::size_t attestation_size =
+    sizeof(crypto::PublicKey) + 1 + sizeof(crypto::Signature);
+
+Attestation sign_attestation(const crypto::Suite& suite, const crypto::SigningKeyPair& keys,
+                             const Question& question, const RosterId& roster, Verdict verdict,
+                             bool is_vouching);
+
+void write_question(wire::Writer& writer, const Question& question);
+std::optional<Question> read_question(wire::Reader& reader);
+void write_attestation(wire::Writer& writer, const Attestation& attestation);
+std::optional<Attestation> read_attestation(wire::Reader& reader);
+
+/// The valid attestations of one roster for one question, at most one for each member.
+class Tally {
+ public:
+  /// Returns whether it is a member's first, and validly signed.
+  bool add_attestation(const crypto::Suite& suite, const Question& question, const Roster& roster,
+                       const Attestation& attestation);
+
+  bool has_member(std::size_t member_index) const {
+    return (member_mask_ >> member_index & 1) != 0;
+  }
+  std::size_t count_attestations(Verdict verdict) const;
+
+  /// Returns the verdict of permit_quorum members, of which voucher_quorum vouch. A refusal needs
+  /// as many as a grant, so that a few liars cannot end sessions.
+  std::optional<Verdict> get_verdict() const;
+
+  /// Returns at most `count` attestations of `verdict`, the vouchers first.
+  std::vector<Attestation> select_attestations(Verdict verdict, std::size_t count) const;
+
+ private:
+  static_assert(roster_size <= 64);
+
+  std::vector<Attestation> attestations_;
+  std::uint64_t member_mask_ = 0;
+};
+
+/// What a supernode returns for one roster. Nothing in it has been checked.
+struct Evidence {
+  SignedRoster roster;
+  std::vector<Attestation> attestations;
+};
+
+struct Decision {
+  Verdict verdict{};
+  /// The members with that verdict. Of two rosters, the lower count.
+  std::size_t signer_count = 0;
+};
+
+/// Grants if, for the caller and for the callee, a roster that one of `ticket_keys` has signed
+/// covers that user and has granted. Returns a refusal if a roster that covers the refused user has
+/// given it, and otherwise nothing.
+std::optional<Decision> verify_permit(const crypto::Suite& suite,
+                                      std::span<const crypto::PublicKey> ticket_keys,
+                                      const Question& question, std::span<const Evidence> evidence);
+
+}  // namespace cedarline::witness
