@@ -1,54 +1,115 @@
 /*
  * The rule for `answer` (docs/calls.md), at a callee whose machine may be paused with all its
  * clocks, so that no permit that it holds need ever expire:
- *   - an `answer` that is given after a newer login has been acknowledged never succeeds.
+ *   - an `answer` that is given after a newer login has been acknowledged never succeeds, and its
+ *     caller neither connects nor plays its audio.
  *
- * Requests are numbered. They and their replies are delayed for any time, or lost.
+ * Either of two proofs confirms an answer: a permit that was requested after it, or the caller's
+ * clock. The callee keeps a lower bound on that clock, from the caller's timestamps, and dates each
+ * request with it. The caller accepts an answer that arrives within a lifetime of that date.
+ *
+ * Requests are numbered. Every message is delayed for any time, or lost.
  *
  * Each of these variants must fail:
  *   CLOCK_ONLY        an unexpired permit suffices
  *   ANY_LATER_REPLY   a permit that arrives after the command suffices
+ *   DATE_AT_REPLY     a permit is dated when it arrives
+ *   UNCHECKED_DATE    the caller accepts every answer
+ *   PAUSED_CALLER     the caller's clock stops too. This is a limit, not a rule
  */
 
-#define REQUESTS_MAX 4
+#define REQUESTS_MAX 2
+#define LIFETIME 2
+#define TIME_MAX 5
 
-/* Request 0 has started the ring. */
+byte true_time, caller_time, sent_timestamp, caller_time_min;
+
+/* Request 0 has started the ring, at time 0. */
 bool is_granted[REQUESTS_MAX + 1];
-byte request_count, granted_number, first_fresh_number;
-bool is_replaced, has_command, is_command_stale, has_later_reply;
+byte request_date[REQUESTS_MAX + 1];
+byte request_count, granted_number, first_fresh_number, grant_time, permit_date, answer_date;
+bool is_replaced, is_acknowledged, has_command, is_command_stale, has_later_reply, is_accepted;
 
 #if defined(CLOCK_ONLY)
-#define MAY_CONNECT true
+#define HAS_FRESH_PERMIT true
 #elif defined(ANY_LATER_REPLY)
-#define MAY_CONNECT has_later_reply
+#define HAS_FRESH_PERMIT has_later_reply
 #else
-#define MAY_CONNECT (granted_number >= first_fresh_number)
+#define HAS_FRESH_PERMIT (granted_number >= first_fresh_number)
 #endif
 
-active proctype run_new_device() { is_replaced = true }
+#ifdef DATE_AT_REPLY
+#define PERMIT_DATE caller_time_min
+#else
+#define PERMIT_DATE request_date[_pid]
+#endif
 
-/* One for each request: the directory's decision, and the reply's arrival. */
+#ifdef UNCHECKED_DATE
+#define IS_DATE_VALID true
+#else
+#define IS_DATE_VALID (caller_time < answer_date + LIFETIME)
+#endif
+
+#define MAX(first, second) (first > second -> first : second)
+
+active proctype run_new_device() {
+  is_replaced = true;
+end_waiting:
+  d_step { true_time >= grant_time + LIFETIME -> is_acknowledged = true }
+}
+
+/* One for each request: the decision of its source, and the reply's arrival. */
 active [REQUESTS_MAX] proctype run_request() {
 end_unsent:
-  d_step { _pid <= request_count -> is_granted[_pid] = !is_replaced };
+  d_step {
+    _pid <= request_count ->
+    is_granted[_pid] = !is_replaced;
+    grant_time = (is_replaced -> grant_time : true_time)
+  };
 end_refused:
   d_step {
     is_granted[_pid] ->
-    granted_number = (_pid > granted_number -> _pid : granted_number);
+    granted_number = MAX(_pid, granted_number);
+    permit_date = MAX(PERMIT_DATE, permit_date);
     has_later_reply = has_command
   }
+}
+
+active proctype run_clocks() {
+end:
+  do
+  :: d_step { true_time < TIME_MAX -> true_time++; caller_time++; caller_time_min++ }
+  :: d_step { true_time < TIME_MAX -> true_time++; caller_time++ }
+#ifdef PAUSED_CALLER
+  :: d_step { true_time < TIME_MAX -> true_time++ }
+#endif
+  od
+}
+
+active proctype run_caller() {
+end:
+  do
+  :: sent_timestamp = caller_time
+  :: atomic { has_command && IS_DATE_VALID -> assert(!is_command_stale); is_accepted = true; break }
+  od
 }
 
 active proctype run_callee() {
 end:
   do
-  :: d_step { request_count < REQUESTS_MAX -> request_count++ }
+  :: caller_time_min = MAX(sent_timestamp, caller_time_min)
+  :: d_step {
+       request_count < REQUESTS_MAX ->
+       request_count++;
+       request_date[request_count] = caller_time_min
+     }
   :: d_step {
        !has_command ->
        has_command = true;
-       is_command_stale = is_replaced;
-       first_fresh_number = request_count + 1
+       is_command_stale = is_acknowledged;
+       first_fresh_number = request_count + 1;
+       answer_date = permit_date
      }
-  :: atomic { has_command && MAY_CONNECT -> assert(!is_command_stale); break }
+  :: atomic { has_command && (HAS_FRESH_PERMIT || is_accepted) -> assert(!is_command_stale); break }
   od
 }

@@ -269,12 +269,15 @@ void Client::Runner::handle_event(const Event& event) {
   }
 }
 
+void Client::Runner::start_audio(CallId call_id) {
+  if (std::exchange(connected_call_, call_id) != call_id && voice_) {
+    voice_->start_call(call_id);
+  }
+}
+
 void Client::Runner::track_call(const Event& event) {
   if (event.kind == EventKind::call_connected) {
-    connected_call_ = event.call_id;
-    if (voice_) {
-      voice_->start_call(event.call_id);
-    }
+    start_audio(event.call_id);
   } else if (event.kind == EventKind::call_ended && connected_call_ == event.call_id) {
     connected_call_.reset();
     if (voice_) {
@@ -299,6 +302,8 @@ void Client::Runner::handle_audio(CallId call_id, std::uint32_t sequence, ByteVi
 void Client::Runner::handle_trace(const overlay::Trace& trace) {
   if (const auto* path = std::get_if<overlay::MediaPathChanged>(&trace)) {
     media_path_ = *path;
+  } else if (const auto* answer = std::get_if<overlay::CallAnswered>(&trace)) {
+    start_audio(answer->call_id);
   } else if (const auto* rate = std::get_if<overlay::AudioRateChanged>(&trace)) {
     if (voice_) {
       voice_->set_frame_size_max(rate->call_id, rate->frame_size_max);

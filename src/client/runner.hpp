@@ -49,6 +49,7 @@ class [[gnu::visibility("hidden")]] Client::Runner final : private overlay::Obse
   Status get_status() const;
   /// Adds the cause to the message of a timeout, if it is on this machine.
   void explain_timeout(Error& error) const;
+  void start_audio(CallId call_id);
   void track_call(const Event& event);
   void report_warning(const std::string& message);
   void advance_shutdown(TimePoint now);

@@ -34,6 +34,12 @@ struct AttachmentsChanged {
   bool has_primary = false;  ///< False while every attachment is a standby.
 };
 
+/// This peer's user has answered. The call takes audio frames from now on, although
+/// `call_connected` follows only the answer's confirmation.
+struct CallAnswered {
+  CallId call_id{};
+};
+
 /// The path on which this end sends the call's audio.
 struct MediaPathChanged {
   CallId call_id{};
@@ -51,6 +57,6 @@ struct AudioRateChanged {
 struct OverloadExit {};
 
 using Trace = std::variant<DirectoryAttemptStarted, DirectoryDatagramSent, AttachmentsChanged,
-                           MediaPathChanged, AudioRateChanged, OverloadExit>;
+                           CallAnswered, MediaPathChanged, AudioRateChanged, OverloadExit>;
 
 }  // namespace cedarline::overlay

@@ -96,8 +96,8 @@ struct CallNode : Node,
   void handle_trace(const overlay::Trace& trace) override {
     if (const auto* rate = std::get_if<overlay::AudioRateChanged>(&trace)) {
       frame_size_max = rate->frame_size_max;
-    } else {
-      path = std::get<overlay::MediaPathChanged>(trace);
+    } else if (const auto* change = std::get_if<overlay::MediaPathChanged>(&trace)) {
+      path = *change;
     }
   }
   void handle_audio(CallId, std::uint32_t sequence, ByteView frame) override {
@@ -235,11 +235,30 @@ struct CallClient final : CallNode,
 
   CommandId send_command(const Command& command) {
     const CommandId id{++command_count};
-    manager.handle_command(world.network.now, id, command);
+    manager.handle_command(world.network.now - clock_lag, id, command);
     return id;
   }
 
+  /// Runs the network while this machine and its clocks stand still. No callback may be pending.
+  void pause_clocks(Duration duration) {
+    host.node = nullptr;
+    world.network.run_for(duration);
+    host.node = this;
+    clock_lag += duration;
+  }
+
+  template <typename Value>
+  void complete_later(const overlay::Callback<Value>& callback,
+                      const std::type_identity_t<Result<Value>>& result) {
+    world.complete_later<Value>(
+        [callback, lag = clock_lag](TimePoint now, Result<Value> value) {
+          callback(now - lag, std::move(value));
+        },
+        result, service_rtt);
+  }
+
   void handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram) override {
+    now -= clock_lag;
     if (wire::parse_header(datagram).value_or(wire::Header{}).family == wire::Family::link) {
       links.handle_datagram(now, source, datagram);
     } else {
@@ -247,11 +266,12 @@ struct CallClient final : CallNode,
     }
   }
   void handle_timeout(TimePoint now) override {
-    links.handle_timeout(now);
-    manager.handle_timeout(now);
+    links.handle_timeout(now - clock_lag);
+    manager.handle_timeout(now - clock_lag);
   }
   TimePoint poll_timeout() const override {
-    return std::min(links.poll_timeout(), manager.poll_timeout());
+    return std::min({links.poll_timeout(), manager.poll_timeout(), no_deadline - clock_lag}) +
+           clock_lag;
   }
   void handle_session_seen(TimePoint now, const overlay::SeenSession& seen) override {
     manager.handle_session_seen(now, seen);
@@ -274,7 +294,7 @@ struct CallClient final : CallNode,
     } else if (world.blocked_callers.contains(caller.user)) {
       result = make_error(ErrorCode::blocked, {});
     }
-    world.complete_later(callback, result, service_rtt);
+    complete_later(callback, result);
   }
 
   void fetch_location_hint(TimePoint, UserId target,
@@ -287,7 +307,7 @@ struct CallClient final : CallNode,
       result = world.directory_locations[target];
       result->log_time = world.network.now.time_since_epoch();
     }
-    world.complete_later(callback, result, service_rtt);
+    complete_later(callback, result);
   }
 
   void fetch_supernodes(TimePoint, const overlay::AddressList&, bool,
@@ -298,11 +318,11 @@ struct CallClient final : CallNode,
           world.sampled_addresses[world.sample_request_count % world.sampled_addresses.size()]);
     }
     ++world.sample_request_count;
-    world.complete_later(callback, sample, service_rtt);
+    complete_later(callback, sample);
   }
 
   void find_user(TimePoint, UserId target, overlay::Callback<overlay::Location> callback) override {
-    world.complete_later(callback, world.index_locations[target], service_rtt);
+    complete_later(callback, world.index_locations[target]);
   }
   void set_call_party(TimePoint, std::optional<UserId> party) override { call_party = party; }
 
@@ -344,6 +364,7 @@ struct CallClient final : CallNode,
   /// To the directory and the index, if it differs from the network's.
   std::optional<Duration> service_rtt;
   Duration wall_clock_offset{};
+  Duration clock_lag{};
   overlay::AddressList attachments;
   overlay::AddressList cached_attachments;
   std::optional<UserId> call_party;

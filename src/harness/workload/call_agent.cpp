@@ -257,7 +257,7 @@ void CallAgent::handle_connected(CallId call) {
   }
   call_->connect_time = now;
   call_->last_audio_time = now;
-  call_->next_frame_time = now;
+  call_->next_frame_time = std::min(call_->next_frame_time, now);
   if (call_->is_sampled()) {
     call_->meter.emplace(device_.get_run_time());
   }
@@ -382,7 +382,7 @@ void CallAgent::release_relay() {
 
 void CallAgent::send_frame() {
   const TimePoint now = device_.get_time();
-  const Duration interval = call_->is_sampled() || now - call_->connect_time < call_duration_min
+  const Duration interval = call_->is_sampled() || now - call_duration_min < call_->connect_time
                                 ? Duration(audio_frame_interval)
                                 : muted_frame_interval;
   const auto skipped_count = static_cast<std::uint32_t>(
@@ -410,6 +410,8 @@ void CallAgent::handle_timeout() {
   }
   if (call_ && call_->answer_time <= now) {
     call_->answer_time = no_deadline;
+    call_->next_frame_time =
+        std::min(call_->next_frame_time, now);  // As the client's built-in voice does.
     send_call_command(CommandKind::answer);
   }
   if (call_ && call_->hang_up_time <= now) {

@@ -70,7 +70,7 @@ void Call::handle_session_seen(TimePoint now, const overlay::SeenSession& sessio
 }
 
 void Call::send_audio(TimePoint now, ByteView frame) {
-  if (stage_ == Stage::connected) {
+  if (stage_ == Stage::connected || (stage_ == Stage::ringing && has_open_answer())) {
     connection->send_audio(now, frame);
   }
 }
@@ -135,7 +135,7 @@ void Call::connect_call(TimePoint now) {
     return;
   }
   stage_ = Stage::connected;
-  connection->set_answered();
+  connection->confirm_answer();
   context.peer.emit_event(now,
                           {.kind = EventKind::call_connected, .user = remote_name, .call_id = id_});
 }

@@ -64,6 +64,8 @@ class Call {
 
   /// Acts on the timers and results of the current stage, which is not `ended`.
   virtual void update_stage(Schedule& schedule) = 0;
+  /// Returns whether an `answer` waits for its confirmation.
+  virtual bool has_open_answer() const { return false; }
   /// Follows the phase that the other end reports.
   virtual void apply_remote_phase(TimePoint /*now*/) {}
   /// The other end, or its session, has ended the connection.

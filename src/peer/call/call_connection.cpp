@@ -23,6 +23,7 @@ CallConnection::CallConnection(CallContext& context, TimePoint now, UserId remot
                                const Handshake& handshake, AudioStream::Callback audio_callback)
     : context_(context),
       paths_(context, handshake.keys, now, handshake.remote_rtt),
+      state_(handshake.dial_time, handshake.keys.is_caller),
       audio_(paths_, state_, std::move(audio_callback)),
       sender_(context, paths_, state_, audio_, now),
       router_(context, remote_user, paths_, state_, sender_),
@@ -274,6 +275,24 @@ void CallConnection::start_ringing(TimePoint now) {
   }
 }
 
+void CallConnection::announce_answer(Duration deadline) {
+  state_.local.phase = call::EndState::ANSWERED;
+  state_.local.answer_deadline = std::chrono::floor<std::chrono::milliseconds>(deadline);
+}
+
+void CallConnection::confirm_answer() {
+  state_.local.phase = call::EndState::ANSWERED;
+  is_answer_confirmed_ = true;
+}
+
+// The caller normally accepts the announcement, and then needs no further state.
+bool CallConnection::needs_answer_confirmation(TimePoint now) const {
+  return !paths_.is_caller() && is_answer_confirmed_ &&
+         get_remote_phase() != call::EndState::ANSWERED &&
+         (state_.is_acknowledged() ||
+          get_dial_age(now) + get_typical_rtt().get_rtt() >= state_.local.answer_deadline);
+}
+
 void CallConnection::start_closing(TimePoint now, EndCause cause) {
   state_.local.end_cause = cause;
   // One timeout for the media paths, and one for the call routers.
@@ -308,6 +327,9 @@ bool CallConnection::may_send(Schedule& schedule) const {
 
 void CallConnection::publish_state(TimePoint now) {
   state_.local.direct_address = allows_direct_path() ? observed_address_ : Address{};
+  if (needs_answer_confirmation(now)) {
+    state_.local.answer_deadline = confirmed_answer_deadline;
+  }
   state_.publish_state(now, paths_);
 }
 

@@ -26,6 +26,8 @@ struct Handshake {
   FirstRelay first_relay;
   /// The other end's typical round trip to a supernode.
   Duration remote_rtt{};
+  /// See DialClock.
+  TimePoint dial_time;
 };
 
 class CallConnection {
@@ -56,7 +58,10 @@ class CallConnection {
   void handle_route_change(TimePoint now);
 
   void start_ringing(TimePoint now);
-  void set_answered() { state_.local.phase = call::EndState::ANSWERED; }
+  /// The caller accepts the answer until `deadline` on the DialClock.
+  void announce_answer(Duration deadline);
+  /// This end has connected the call.
+  void confirm_answer();
   /// Tells the other end for a short time, then releases the relays and becomes is_closed.
   void start_closing(TimePoint now, EndCause cause);
 
@@ -79,6 +84,12 @@ class CallConnection {
   bool is_closed() const { return is_closed_; }
   /// Returns nothing while either end is searching for a path, and no relays if none delivers.
   std::optional<overlay::MediaPathChanged> describe_path();
+  Duration get_dial_age(TimePoint now) const { return state_.get_dial_age(now); }
+  /// Returns whether the callee has answered with a permit that is still valid.
+  bool has_valid_answer(TimePoint now) const {
+    return get_dial_age(now) < state_.get_remote().answer_deadline;
+  }
+  /// A caller's is ANSWERED once it has accepted the answer.
   CallPhase get_remote_phase() const { return state_.get_remote().phase; }
   EndCause get_remote_end_cause() const { return state_.get_remote().end_cause; }
 
@@ -96,6 +107,7 @@ class CallConnection {
   bool needs_second_relay(Schedule& schedule);
   call::Reservation::Purpose get_reservation_purpose(Schedule& schedule);
   bool may_send(Schedule& schedule) const;
+  bool needs_answer_confirmation(TimePoint now) const;
   void publish_state(TimePoint now);
   void send_due_states(Schedule& schedule);
 
@@ -132,6 +144,7 @@ class CallConnection {
   TimePoint close_time_ = no_deadline;
   Address observed_address_;
   bool is_closed_ = false;
+  bool is_answer_confirmed_ = false;
   /// During the current isolation.
   bool has_suspected_udp_ = false;
   /// Stays set once needs_second_relay has held.

@@ -6,7 +6,7 @@ namespace cedarline::peer {
 namespace {
 
 /// Holds a state frame with every field at its largest.
-constexpr std::size_t padded_frame_size = 242;
+constexpr std::size_t padded_frame_size = 249;
 constexpr std::size_t state_header_size = 2;
 
 void write_probe(const Probe& probe, call::EndState::Probe& message) {
@@ -27,13 +27,16 @@ std::optional<StateFrame> parse_state_frame(ByteView bytes) {
                              .end_cause = message->end_cause(),
                              .requested_path = std::nullopt,
                              .direct_address = wire::to_address(message->direct_address()),
-                             .owns_all_relays = message->owns_all_relays()},
+                             .owns_all_relays = message->owns_all_relays(),
+                             .answer_deadline = message->answer_deadline_ms() * 1ms},
                    .acknowledged_version = message->acknowledged_version(),
                    .is_streaming = message->is_streaming(),
                    .uses_tcp = message->uses_tcp(),
                    .audio_frame_count = message->audio_frame_count(),
                    .is_congested = message->is_congested(),
-                   .backlog_kbps = message->backlog_kbps()};
+                   .backlog_kbps = message->backlog_kbps(),
+                   .dial_age = message->dial_age_ms() * 1ms,
+                   .has_accepted_answer = message->has_accepted_answer()};
   if (message->requested_path_id() != 0) {
     frame.state.requested_path = PathId{message->requested_path_id()};
   }
@@ -101,6 +104,9 @@ wire::Writer encode_frame(const StateFrame& frame, bool is_padded) {
   }
   message.set_direct_address(frame.state.direct_address.to_integer());
   message.set_owns_all_relays(frame.state.owns_all_relays);
+  message.set_answer_deadline_ms(frame.state.answer_deadline.count());
+  message.set_dial_age_ms(frame.dial_age.count());
+  message.set_has_accepted_answer(frame.has_accepted_answer);
   message.set_acknowledged_version(frame.acknowledged_version);
   for (const Address& attachment : frame.attachments) {
     message.add_attachments(attachment.to_integer());

@@ -12,6 +12,9 @@ namespace cedarline::peer {
 using CallPhase = call::EndState::Phase;
 using EndCause = call::EndState::EndCause;
 
+/// The answer_deadline of an answer that a later permit has confirmed.
+inline constexpr std::chrono::milliseconds confirmed_answer_deadline{UINT32_MAX};
+
 /// The part of an end's state that is retransmitted until the other end acknowledges its version.
 struct VersionedState {
   CallPhase phase = call::EndState::CONFIRMED;
@@ -22,6 +25,8 @@ struct VersionedState {
   Address direct_address;
   /// Excludes a direct_address.
   bool owns_all_relays = false;
+  /// On the DialClock.
+  std::chrono::milliseconds answer_deadline{};
   bool operator==(const VersionedState&) const = default;
 };
 
@@ -42,6 +47,8 @@ struct StateFrame {
   std::uint32_t audio_frame_count = 0;
   bool is_congested = false;
   std::uint32_t backlog_kbps = 0;
+  std::chrono::milliseconds dial_age{};
+  bool has_accepted_answer = false;
 };
 
 struct AudioFrame {

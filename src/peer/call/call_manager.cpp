@@ -130,7 +130,7 @@ void CallManager::control_call(TimePoint now, CommandId id, const Command& comma
     return;
   }
   if (command.kind == CommandKind::answer) {
-    static_cast<IncomingCall*>(active)->answer_call(id);
+    static_cast<IncomingCall*>(active)->answer_call(now, id);
     return;
   }
   context_.peer.observer.handle_reply(id, {});

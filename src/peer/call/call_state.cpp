@@ -19,13 +19,24 @@ void CallState::publish_state(TimePoint now, PathSet& paths) {
   publish_time_ = now;
 }
 
-StateFrame CallState::create_frame() const {
+StateFrame CallState::create_frame(TimePoint now, bool is_caller) const {
+  const bool is_answered = local.phase == call::EndState::ANSWERED;
+  const bool awaits_acceptance = get_dial_age(now) < remote_.answer_deadline &&
+                                 remote_.answer_deadline != confirmed_answer_deadline;
   return {.version = version_,
           .state = is_acknowledged() ? VersionedState{} : published_,
-          .acknowledged_version = remote_version_};
+          .acknowledged_version = remote_version_,
+          .dial_age = is_caller && !is_answered
+                          ? std::chrono::floor<std::chrono::milliseconds>(get_dial_age(now))
+                          : 0ms,
+          .has_accepted_answer = is_caller && is_answered && awaits_acceptance};
 }
 
 bool CallState::handle_frame(TimePoint now, const StateFrame& frame, PathSet& paths) {
+  dial_clock_.add_sample(now, frame.dial_age);
+  if (frame.has_accepted_answer) {
+    set_remote_answered();
+  }
   if (frame.version > remote_version_) {
     remote_version_ = frame.version;
     const CallPhase phase = std::max(remote_.phase, frame.state.phase);

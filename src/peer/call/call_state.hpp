@@ -1,6 +1,7 @@
 #pragma once
 
 #include "peer/call/call_frames.hpp"
+#include "peer/call/dial_clock.hpp"
 
 namespace cedarline::peer {
 
@@ -17,10 +18,12 @@ constexpr Duration get_heartbeat_interval(bool is_caller, CallPhase phase) {
 /// the other acknowledges that version.
 class CallState {
  public:
+  CallState(TimePoint dial_time, bool is_caller) : dial_clock_(dial_time, is_caller) {}
+
   /// Starts a new version if `local` or the relays of this end have changed.
   void publish_state(TimePoint now, PathSet& paths);
   /// Returns a frame with the versions, and with the state unless that is acknowledged.
-  StateFrame create_frame() const;
+  StateFrame create_frame(TimePoint now, bool is_caller) const;
   /// Returns false if `frame` is of an outdated version.
   bool handle_frame(TimePoint now, const StateFrame& frame, PathSet& paths);
   /// Takes the other end's relays, now and from each later state.
@@ -28,6 +31,7 @@ class CallState {
   /// For when audio arrives before the state that announces the answer.
   void set_remote_answered() { remote_.phase = call::EndState::ANSWERED; }
 
+  Duration get_dial_age(TimePoint now) const { return dial_clock_.get_age(now); }
   const VersionedState& get_remote() const { return remote_; }
   bool has_single_relay_owner() const { return local.owns_all_relays || remote_.owns_all_relays; }
   bool has_remote_state() const { return remote_version_ != 0; }
@@ -53,6 +57,7 @@ class CallState {
   VersionedState local;
 
  private:
+  DialClock dial_clock_;
   VersionedState published_;
   std::uint32_t version_ = 0;
   std::uint32_t acknowledged_version_ = 0;

@@ -7,6 +7,9 @@ namespace {
 
 /// Covers the error of the estimated delays, and the wait for the next packet to the caller.
 constexpr Duration ring_notice_margin = 60ms;
+/// An answer that the caller has accepted waits this long for its own permit, which also excludes a
+/// pause of both machines. The caller must be heard within 1 s.
+constexpr Duration fresh_permit_timeout = 700ms;
 
 /// The supernode that delivered first is alive, forwards, and has the shortest path.
 FirstRelay choose_first_relay(const ReturnRoute& route, const overlay::AddressList& attachments) {
@@ -40,7 +43,7 @@ IncomingCall::IncomingCall(CallContext& context, TimePoint now, const call::Invi
     end_call(now, call::EndState::CONNECTION_LOST);
     return;
   }
-  open_connection(now, {*keys, relay, invite.rtt});
+  open_connection(now, {*keys, relay, invite.rtt, now});
   connection->set_remote_supernodes(invite.attachments);
 }
 
@@ -74,15 +77,23 @@ void IncomingCall::handle_invite(TimePoint now, Duration age, const ReturnRoute&
   }
 }
 
-void IncomingCall::answer_call(CommandId id) {
+void IncomingCall::answer_call(TimePoint now, CommandId id) {
   if (get_stage() == Stage::connected) {
     context.peer.observer.handle_reply(id, {});
     return;
   }
   answer_command_ = id;
+  answer_time_ = now;
   permits_.require_fresh_permit();
-  // The caller's first frames then arrive with the permit. Neither user is heard before it.
-  connection->set_answered();
+  connection->announce_answer(permits_.get_answer_deadline());
+  context.peer.observer.handle_trace(overlay::CallAnswered{get_id()});
+}
+
+bool IncomingCall::is_answer_confirmed(Schedule& schedule) const {
+  return permits_.has_fresh_permit() ||
+         (connection->get_remote_phase() == call::EndState::ANSWERED &&
+          schedule.is_due(
+              std::min(answer_time_ + fresh_permit_timeout, permits_.get_ring_start_limit())));
 }
 
 void IncomingCall::fail_open_answer() {
@@ -90,7 +101,7 @@ void IncomingCall::fail_open_answer() {
     context.peer.fail_command(
         *std::exchange(answer_command_, std::nullopt),
         {ErrorCode::unknown_call, "call_id " + std::to_string(to_underlying(get_id())) +
-                                      " ended before the directory had confirmed the answer"});
+                                      " ended before the answer was confirmed"});
   }
 }
 
@@ -131,7 +142,7 @@ void IncomingCall::update_stage(Schedule& schedule) {
   if (schedule.is_due(get_ring_expiry())) {
     end_ring(now, call::EndState::PERMIT_EXPIRED);
   }
-  if (get_stage() == Stage::ringing && answer_command_ && permits_.has_fresh_permit()) {
+  if (get_stage() == Stage::ringing && answer_command_ && is_answer_confirmed(schedule)) {
     context.peer.observer.handle_reply(*std::exchange(answer_command_, std::nullopt), {});
     connect_call(now);
     return;
@@ -139,7 +150,7 @@ void IncomingCall::update_stage(Schedule& schedule) {
   // A replayed invite costs the directory one request.
   if (get_stage() != Stage::ended &&
       (is_new_ || connection->is_confirmed() || !permits_.has_requested())) {
-    permits_.renew_permit(schedule);
+    permits_.renew_permit(schedule, connection->get_dial_age(now));
   }
 }
 
@@ -193,7 +204,8 @@ bool IncomingCall::can_notify_caller(TimePoint now) const {
 // The user may answer at once and must then be heard, so the ring waits for a media path for as
 // long as its own deadline allows.
 bool IncomingCall::is_ring_due(Schedule& schedule) const {
-  return permits_.can_start_ring(schedule.now) && is_fresh() && can_notify_caller(schedule.now) &&
+  return schedule.now < permits_.get_ring_start_limit() && is_fresh() &&
+         can_notify_caller(schedule.now) &&
          (connection->is_ready_for_audio(schedule) ||
           (schedule.is_due(dial_time_ + ring_delay_max) && !connection->is_refused_by_relays()));
 }

@@ -7,7 +7,8 @@
 namespace cedarline::peer {
 
 /// Rings once the invite is proven fresh, and only while it holds a ring permit. Connects only with
-/// a permit that was requested after the answer (models/answers.pml).
+/// a permit that was requested after the answer, or once the caller's clock has shown that the
+/// permit of the ring was still valid (models/answers.pml).
 class IncomingCall final : public Call {
  public:
   /// `is_new` says that no invite of this dial has reached this process before.
@@ -23,9 +24,9 @@ class IncomingCall final : public Call {
   /// Replies to a copy of the invite that the caller sent `age` after its dial.
   void handle_invite(TimePoint now, Duration age, const ReturnRoute& route);
 
-  /// Requires is_answerable. The call connects, and the reply follows, once the directory has
-  /// confirmed both sessions.
-  void answer_call(CommandId id);
+  /// Requires is_answerable. The call connects, and the reply follows, once the answer is
+  /// confirmed. Audio is sent from now on.
+  void answer_call(TimePoint now, CommandId id);
   /// Fails an `answer` that still waits when the call has ended.
   void fail_open_answer();
 
@@ -52,6 +53,8 @@ class IncomingCall final : public Call {
  private:
   void update_stage(Schedule& schedule) override;
   void handle_setup_failure(TimePoint now, EndCause cause) override;
+  bool has_open_answer() const override { return answer_command_.has_value(); }
+  bool is_answer_confirmed(Schedule& schedule) const;
   void update_setup(Schedule& schedule);
   bool is_of_current_session() const;
   bool is_fresh() const;
@@ -67,8 +70,9 @@ class IncomingCall final : public Call {
   /// This user has dialled the caller during the setup.
   bool has_crossed_dial_ = false;
   std::optional<EndCause> ring_end_cause_;
-  /// Waits for a fresh permit.
+  /// Waits for its confirmation.
   std::optional<CommandId> answer_command_;
+  TimePoint answer_time_;
   /// The log time in an invite that was dated for this session.
   std::optional<Duration> invite_log_time_;
   /// Estimates, which a supernode can shift. It could as well drop the invite.

@@ -137,7 +137,7 @@ void OutgoingCall::handle_invite_reply(TimePoint now, ByteView payload) {
   remote_session.epoch = epoch;
   reply_serial_ = reply->serial;
   reply_ = to_bytes(payload);
-  open_connection(now, {*keys, {reply->relay}, reply->rtt});
+  open_connection(now, {*keys, {reply->relay}, reply->rtt, creation_time});
   ring_overdue_time_ = now + get_loss_timeout(connection->get_typical_rtt());
 }
 
@@ -148,7 +148,7 @@ void OutgoingCall::apply_remote_phase(TimePoint now) {
     context.peer.observer.handle_reply(command_id_, {.call_id = get_id()});
     report_outcome(now, CallOutcome::rang);
   }
-  if (get_stage() == Stage::ringing && phase == call::EndState::ANSWERED) {
+  if (get_stage() == Stage::ringing && connection->has_valid_answer(now)) {
     connect_call(now);
   }
 }

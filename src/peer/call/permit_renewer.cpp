@@ -19,19 +19,20 @@ TimePoint PermitRenewer::get_expiry() const {
   return has_permit() ? permit_.expiry - std::max(step, Duration{}) : never;
 }
 
-bool PermitRenewer::can_start_ring(TimePoint now) const {
-  return now + permit_lifetime / renewals_per_permit < get_expiry();
+TimePoint PermitRenewer::get_ring_start_limit() const {
+  return has_permit() ? get_expiry() - permit_lifetime / renewals_per_permit : never;
 }
 
-void PermitRenewer::renew_permit(Schedule& schedule) {
+void PermitRenewer::renew_permit(Schedule& schedule, Duration dial_age) {
   if (request_count_ >= first_fresh_number_ && !schedule.is_due(request_time_ + get_interval())) {
     return;
   }
   request_time_ = schedule.now;
   schedule.add_deadline(request_time_ + get_interval());
   auto callback = callbacks_.wrap_callback(
-      std::bind_front(&PermitRenewer::handle_permit, this, ++request_count_,
-                      context_.peer.observer.read_wall_clock_offset()));
+      std::bind_front(&PermitRenewer::handle_permit, this,
+                      Request{++request_count_, schedule.now,
+                              context_.peer.observer.read_wall_clock_offset(), dial_age}));
   if (request_count_ == first_fresh_number_) {
     context_.directory.request_urgent_permit(schedule.now, caller_, std::move(callback));
   } else {
@@ -39,13 +40,14 @@ void PermitRenewer::renew_permit(Schedule& schedule) {
   }
 }
 
-void PermitRenewer::handle_permit(std::uint32_t number, Duration wall_clock_offset, TimePoint now,
+void PermitRenewer::handle_permit(const Request& request, TimePoint now,
                                   const Result<overlay::RingPermit>& permit) {
-  granted_number_ = permit ? std::max(granted_number_, number) : granted_number_;
+  granted_number_ = permit ? std::max(granted_number_, request.number) : granted_number_;
   if (permit && permit->expiry > permit_.expiry) {
-    rtt_.add_sample(now + permit_lifetime - permit->expiry);
+    rtt_.add_sample(now - request.time);
     permit_ = *permit;
-    wall_clock_offset_ = wall_clock_offset;
+    wall_clock_offset_ = request.wall_clock_offset;
+    answer_deadline_ = request.dial_age + (permit->expiry - request.time);
   } else if (!permit && permit.error().code == ErrorCode::blocked) {
     refusal_ = call::EndState::BLOCKED;
   } else if (!permit && permit.error().code == ErrorCode::superseded) {

@@ -11,8 +11,9 @@ class PermitRenewer {
   PermitRenewer(CallContext& context, const link::SessionId& caller)
       : context_(context), callbacks_(context), caller_(caller) {}
 
-  /// Sends the first request at once, and the later ones when they are due.
-  void renew_permit(Schedule& schedule);
+  /// Sends the first request at once, and the later ones when they are due. `dial_age` is from
+  /// the DialClock.
+  void renew_permit(Schedule& schedule, Duration dial_age);
 
   /// Asks for a permit whose request follows this call. No clock is needed to trust that one, so a
   /// pause of the machine cannot hide an earlier takeover.
@@ -26,13 +27,22 @@ class PermitRenewer {
   /// Returns the permit's expiry, brought forward by the time that only the wall clock has counted
   /// since its request, as in a pause of a virtual machine.
   TimePoint get_expiry() const;
-  /// Returns whether the permit lasts for the longest interval between renewals.
-  bool can_start_ring(TimePoint now) const;
+  /// Returns until when the permit lasts for the longest interval between renewals.
+  TimePoint get_ring_start_limit() const;
+  /// Returns a time on the DialClock before which the permit does not expire.
+  Duration get_answer_deadline() const { return answer_deadline_; }
   std::optional<EndCause> get_refusal() const { return refusal_; }
 
  private:
+  struct Request {
+    std::uint32_t number = 0;
+    TimePoint time;
+    Duration wall_clock_offset{};
+    Duration dial_age{};
+  };
+
   Duration get_interval() const;
-  void handle_permit(std::uint32_t number, Duration wall_clock_offset, TimePoint now,
+  void handle_permit(const Request& request, TimePoint now,
                      const Result<overlay::RingPermit>& permit);
 
   CallContext& context_;
@@ -48,6 +58,7 @@ class PermitRenewer {
   overlay::RingPermit permit_{never};
   /// When permit_ was requested.
   Duration wall_clock_offset_{};
+  Duration answer_deadline_{};
   std::optional<EndCause> refusal_;
 };
 

@@ -189,7 +189,7 @@ Probe StateSender::create_probe(TimePoint now, const Path& path, const Address& 
 
 wire::Writer StateSender::encode_state(TimePoint now, const Path& path, std::optional<Probe> probe,
                                        std::optional<Probe> echo) const {
-  StateFrame frame = state_.create_frame();
+  StateFrame frame = state_.create_frame(now, paths_.is_caller());
   frame.attachments = context_.attachments.get_attachments();
   frame.is_streaming = audio_.is_streaming(now);
   frame.audio_frame_count = audio_.get_sent_frame_count();

@@ -193,6 +193,20 @@ TEST_F(PausedMachineTest, ReplacedSessionCannotAnswerAfterAllItsClocksStopped) {
   EXPECT_TRUE(callee.audio_frames.empty() && caller.audio_frames.empty());
 }
 
+TEST_F(PausedMachineTest, CallerNeitherConnectsToNorHearsAReplacedSessionThatIsCutOff) {
+  start_ringing();
+  world.is_directory_up = false;
+  network.run_for(100ms);
+  callee.pause_clocks(permit_lifetime);
+  const CommandId answer = callee.send_command({.kind = CommandKind::answer, .call_id = call_id});
+  stream_audio(3s);
+  EXPECT_EQ(wait_for_reply(callee, answer), ErrorCode::unknown_call);
+  for (const CallClient* client : {&caller, &callee}) {
+    EXPECT_EQ(client->find_event(EventKind::call_connected), nullptr) << client->name;
+    EXPECT_TRUE(client->audio_frames.empty()) << client->name;
+  }
+}
+
 TEST_F(PausedMachineTest, PermitThatIsInTransitDuringThePauseConfirmsNoAnswer) {
   start_ringing();
   callee.service_rtt = 600ms;
@@ -212,11 +226,38 @@ TEST_F(AnswerTest, PermitAndCallersFirstAudioTakeOneRoundTripTogether) {
   EXPECT_TRUE(wait_for_event(caller, EventKind::call_connected, 1ms));
 }
 
-TEST_F(AnswerTest, FailsInTimeWithoutTheDirectory) {
+TEST_F(AnswerTest, CallersClockConfirmsItWithoutTheDirectory) {
+  start_ringing();
+  network.run_for(50s);
+  world.is_directory_up = false;
+  const CommandId answer = callee.send_command({.kind = CommandKind::answer, .call_id = call_id});
+  stream_audio(1s);
+  EXPECT_FALSE(callee.audio_frames.empty() || caller.audio_frames.empty());
+  EXPECT_EQ(wait_for_reply(callee, answer), std::nullopt);
+  stream_audio(10s);
+  expect_gaps_below(50ms);
+}
+
+TEST_F(AnswerTest, ThatReachesTheCallerAfterThePermitConnectsNeitherEnd) {
   start_ringing();
   world.is_directory_up = false;
+  filter = [&](Packet& packet) {
+    packet.extra_delay = packet.source == callee.host.address ? permit_lifetime : 0s;
+    return true;
+  };
   EXPECT_EQ(run_command(callee, CommandKind::answer), ErrorCode::unknown_call);
-  EXPECT_EQ(wait_for_end(callee, 0s), CallEndReason::permit_expired);
+  EXPECT_EQ(wait_for_end(caller, 5s), CallEndReason::permit_expired);
+  EXPECT_EQ(caller.find_event(EventKind::call_connected), nullptr);
+}
+
+TEST_F(AnswerTest, ThatReachesTheCallerLateConnectsByItsOwnPermit) {
+  start_ringing();
+  filter = [&](Packet& packet) {
+    packet.extra_delay = packet.source == callee.host.address ? permit_lifetime : 0s;
+    return true;
+  };
+  EXPECT_EQ(run_command(callee, CommandKind::answer), std::nullopt);
+  EXPECT_TRUE(wait_for_event(caller, EventKind::call_connected, 2 * permit_lifetime));
 }
 
 TEST_F(AnswerTest, IsAnsweredOnceIfAHangUpOvertakesItsPermit) {

@@ -82,20 +82,21 @@ struct CallTest : testing::Test {
     ASSERT_EQ(wait_for_reply(caller, dial_callee(caller)), std::nullopt);
   }
 
-  /// The audio starts `permit_rtt` after the answer.
-  void connect_call(Duration permit_rtt = 0s) {
+  /// The audio starts `audio_delay` after the answer.
+  void connect_call(Duration audio_delay = 0s) {
     start_ringing();
-    const auto service_rtt = std::exchange(callee.service_rtt, permit_rtt);
-    ASSERT_EQ(run_command(callee, CommandKind::answer), std::nullopt);
-    callee.service_rtt = service_rtt;
+    const CommandId answer = callee.send_command({.kind = CommandKind::answer, .call_id = call_id});
+    network.run_for(audio_delay);
     stream_audio(2s);
+    ASSERT_EQ(wait_for_reply(callee, answer), std::nullopt);
     ASSERT_FALSE(caller.audio_frames.empty());
     ASSERT_FALSE(callee.audio_frames.empty());
   }
 
   void send_frame(CallClient& client, ByteView frame, CallId id = call_id) {
     const std::size_t size_max = follows_rate ? client.frame_size_max : audio_frame_size_max;
-    client.manager.send_audio(network.now, id, frame.first(std::min(frame.size(), size_max)));
+    client.manager.send_audio(network.now - client.clock_lag, id,
+                              frame.first(std::min(frame.size(), size_max)));
   }
 
   void stream_audio(Duration duration) {

@@ -50,37 +50,43 @@ TEST_F(CallTest, DistantCallerRelaysThroughItsNearestAttachment) {
 }
 
 struct EarlyAnswerTest : CallTest {
-  /// Returns whether a callee who answers 0.6 s after the ring has two-way audio within 1 s of
-  /// the command. `permit_rtt` is the round trip of the answer's permit.
-  bool has_prompt_audio(Duration rtt, Duration permit_rtt = 0s) {
+  /// Returns whether a callee who answers `answer_delay` after the ring has two-way audio within 1
+  /// s of the command.
+  bool has_prompt_audio(Duration rtt, Duration answer_delay = 600ms) {
     network.one_way_delay = rtt / 2;
     can_punch = true;
     sign_in_both();
     network.run_for(3s);
     dial_callee(caller);
     EXPECT_TRUE(wait_for_event(callee, EventKind::ringing, 3s));
-    network.run_for(600ms);
-    callee.service_rtt = permit_rtt;
-    run_command(callee, CommandKind::answer);
-    stream_audio(1s - permit_rtt);
+    network.run_for(answer_delay);
+    callee.send_command({.kind = CommandKind::answer, .call_id = call_id});
+    stream_audio(1s);
     return !caller.audio_frames.empty() && !callee.audio_frames.empty();
   }
 };
 
 TEST_F(EarlyAnswerTest, ContactFindsTheDirectPathReady) {
   caller.cached_attachments = list_supernodes(3);
+  callee.service_rtt = 600ms;
   EXPECT_TRUE(has_prompt_audio(800ms));
 }
 
-TEST_F(EarlyAnswerTest, PermitOfUpToHalfASecondCostsNoDeadline) {
-  caller.cached_attachments = list_supernodes(3);
-  EXPECT_TRUE(has_prompt_audio(800ms, 500ms));
+TEST(DistantAnswerTest, CalleeThatIsAsFarFromTheDirectoryIsHeardInTime) {
+  struct DistantCall : EarlyAnswerTest {
+    void TestBody() override {}
+  };
+  for (Duration answer_delay = 2s; answer_delay <= 3s; answer_delay += 50ms) {
+    DistantCall call;
+    call.caller.cached_attachments = CallTest::list_supernodes(3);
+    EXPECT_TRUE(call.has_prompt_audio(800ms, answer_delay)) << to_seconds(answer_delay);
+  }
 }
 
-// The callee's first frame follows its permit: journal/answer-permits.md.
+// Its permit is dated by the invite, which took a detour: journal/answer-permits.md.
 TEST_F(EarlyAnswerTest, ExpectedFailureCalleeThatIsAsFarFromTheDirectoryIsHeardInTime) {
   caller.cached_attachments = list_supernodes(3);
-  EXPECT_TRUE(has_prompt_audio(800ms, 800ms));
+  EXPECT_TRUE(has_prompt_audio(800ms));
 }
 
 // The direct path could carry it, but the permit takes three round trips, and the punch two more.

@@ -54,10 +54,10 @@ TEST(GrowingQueuePhaseTest, ExpectedFailureLeavesTheRelayInTimeWheneverTheAudioS
   struct DelayedCall : GrowingQueueTest {
     void TestBody() override {}
   };
-  for (Duration permit_rtt = 10ms; permit_rtt <= 200ms; permit_rtt += 10ms) {
-    SCOPED_TRACE(to_milliseconds(permit_rtt).count());
+  for (Duration audio_delay = 10ms; audio_delay <= 200ms; audio_delay += 10ms) {
+    SCOPED_TRACE(to_milliseconds(audio_delay).count());
     DelayedCall call;
-    call.connect_call(permit_rtt);
+    call.connect_call(audio_delay);
     call.expect_lossless_move();
   }
 }
