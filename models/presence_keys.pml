@@ -4,9 +4,10 @@
    A grant of access advances the step, and a revocation the version. The owner learns of a change
    from a reply, which may be lost, and adopts the key at any later time. Watchers are modified
    clients: they store every record and key, and ask the directory and the owner for any version.
+   Once, a change may time out: the owner then draws a local key, which the directory lacks.
 
    The property: a watcher decrypts only a presence that was first published while it had access,
-   or before the owner had learned of the revocation.
+   or before the command of the revocation had ended.
 
    Weakened variants:
      UNCHANGED_KEY_ON_GRANT   a grant leaves the key as it is
@@ -15,12 +16,14 @@
      OWNER_GIVES_OLD_KEY      the owner ignores when the watcher's access began
      PRESENCE_BEFORE_KEY      a new presence is published while the adoption of a key is deferred
      UNPROVEN_STEP            the owner advances its key for a grant whose outcome it does not know
+     UNCHANGED_KEY_ON_TIMEOUT the owner keeps its key when a revocation times out
      REPEATED_PROOF           the owner accepts several proofs between two replies */
 #define WATCHERS 2
 #define CHANGES_MAX 4
 #define STEP_MAX 2
 #define STEPS (STEP_MAX + 1)
-#define KEYS ((CHANGES_MAX + 1) * STEPS)
+#define LOCAL_KEY ((CHANGES_MAX + 1) * STEPS + STEP_MAX)
+#define KEYS (LOCAL_KEY + 1)
 #define VERSION(key) ((key) / STEPS)
 #define BIT(watcher) (1 << (watcher))
 
@@ -28,7 +31,7 @@
 byte change_count, current_key, grant_key, access = 1, unreported_revocations;
 /* The owner: the directory's state in its last reply, and the key that it publishes under. */
 byte known_key, known_access = 1, adopted_key;
-bool has_accepted_proof;
+bool has_accepted_proof, has_timed_out;
 /* For each key that the owner has adopted, the watchers to which it may give that key. */
 byte recipients[KEYS];
 /* For each key, the watchers that can derive it, and those that must not read one of its records. */
@@ -119,6 +122,13 @@ end:
        :: known_key = current_key; /* A reply. */
           known_access = access;
           has_accepted_proof = false;
+          unreported_revocations = 0
+       :: !has_timed_out && unreported_revocations != 0 ->
+          has_timed_out = true;
+#ifndef UNCHANGED_KEY_ON_TIMEOUT
+          known_key = LOCAL_KEY;
+#endif
+          known_access = known_access & ~unreported_revocations;
           unreported_revocations = 0
        :: adopted_key = known_key;
           recipients[adopted_key] = known_access;

@@ -8,6 +8,7 @@ from spin_verifier import assert_violation, run_verifier
 
 @pytest.mark.parametrize("variant", [
     "UNCHANGED_KEY_ON_GRANT", "HASHED_REVOCATION", "DIRECTORY_GIVES_OLD_KEY", "OWNER_GIVES_OLD_KEY",
-    "PRESENCE_BEFORE_KEY", "UNPROVEN_STEP", "REPEATED_PROOF"])
+    "PRESENCE_BEFORE_KEY", "UNPROVEN_STEP",
+    "UNCHANGED_KEY_ON_TIMEOUT", "REPEATED_PROOF"])
 def test_weakened_rule_leaks_a_presence(tmp_path: Path, variant: str) -> None:
     assert_violation(run_verifier(tmp_path, "presence_keys", f"-D{variant}"), "holders[key]")

@@ -14,8 +14,12 @@ class PeerDevice final : public Node,
                          private overlay::PasswordHasher,
                          private overlay::Observer {
  public:
-  PeerDevice(DirectoryCluster& cluster, const Address& address, SupernodeMode mode)
+  using Records = std::map<overlay::StateKey, std::optional<Bytes>>;
+
+  PeerDevice(DirectoryCluster& cluster, const Address& address, SupernodeMode mode,
+             Records stored_records = {})
       : host(cluster.network.add_host(address)),
+        records(std::move(stored_records)),
         cluster_(cluster),
         config_{.network = cluster.config.network, .supernode = {.mode = mode}},
         random_(cluster.random()),
@@ -33,6 +37,15 @@ class PeerDevice final : public Node,
     submit_command(command);
     cluster_.network.run_until([&] { return reply_.has_value(); }, reply_deadline);
     return reply_.value();
+  }
+
+  /// As after SIGTERM. Returns whether the peer was ready to exit within `timeout`.
+  bool stop_gracefully(Duration timeout) {
+    peer_.request_shutdown(cluster_.network.now);
+    const bool is_ready =
+        cluster_.network.run_until([&] { return peer_.is_ready_to_exit(); }, timeout);
+    host.node = nullptr;
+    return is_ready;
   }
 
   void send_audio(CallId call_id, ByteView frame) {
@@ -55,7 +68,7 @@ class PeerDevice final : public Node,
   }
 
   TestNetwork::Host& host;
-  std::map<overlay::StateKey, std::optional<Bytes>> records;
+  Records records;
   std::vector<Event> events;
 
  private:

@@ -94,6 +94,19 @@ void ContactBook::update_contact(const ContactTable::Header& header, UserId user
       get_contacts().copy_with_contact(context_.record_pool, header, user, contact));
 }
 
+void ContactBook::add_unconfirmed_change(CommandKind kind, UserId user) {
+  if (!has_unconfirmed_change(kind, user)) {
+    contacts_ =
+        std::make_shared<const ContactTable>(contacts_->copy_with_unconfirmed_change({user, kind}));
+  }
+}
+
+bool ContactBook::may_have_access(UserId user) const {
+  return (get_contacts().find_contact(user) ||
+          has_unconfirmed_change(CommandKind::add_contact, user)) &&
+         (!is_blocked(user) || has_unconfirmed_change(CommandKind::unblock_user, user));
+}
+
 bool ContactBook::set_owner_invisible(bool is_invisible) {
   is_owner_invisible_ = is_invisible;
   ContactTable::Header header = get_header();

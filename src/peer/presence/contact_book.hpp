@@ -40,6 +40,8 @@ class ContactBook {
   /// be, so that the change can be tagged with its version.
   void apply_change(TimePoint now, CommandKind kind, const std::string& user_name,
                     const overlay::ListChangeResult& result, bool is_order_known);
+  /// For a command that has failed with outcome_unknown. Requires has_list. replace_list ends it.
+  void add_unconfirmed_change(CommandKind kind, UserId user);
   /// Returns whether that changes the table.
   bool set_owner_invisible(bool is_invisible);
   /// Does nothing if a list is held, or if the cache is missing, damaged or another user's.
@@ -78,6 +80,19 @@ class ContactBook {
   bool is_blocked(UserId user) const {
     return std::ranges::binary_search(*get_contacts().get_blocked_users(), user);
   }
+  bool has_unconfirmed_changes() const { return !get_contacts().get_unconfirmed_changes().empty(); }
+  bool has_unconfirmed_change(CommandKind kind, UserId user) const {
+    return std::ranges::count(get_contacts().get_unconfirmed_changes(),
+                              ContactTable::UnconfirmedChange{user, kind}) > 0;
+  }
+  /// Whether the directory may have blocked `user`, or removed it as a contact.
+  bool has_unconfirmed_revocation(UserId user) const {
+    return has_unconfirmed_change(CommandKind::block_user, user) ||
+           has_unconfirmed_change(CommandKind::remove_contact, user);
+  }
+  /// Whether `user` has access if the unconfirmed additions and unblocks hold. Requires
+  /// has_block_list.
+  bool may_have_access(UserId user) const;
   std::vector<UserId> list_users() const { return get_contacts().list_users(); }
   Presence get_shown_presence(UserId user) const;
   /// Returns the attachments in the contact's held record, which may have changed since.

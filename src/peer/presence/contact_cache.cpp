@@ -17,7 +17,7 @@ void ContactCache::reply_once_stored(TimePoint now, CommandId id, TimePoint comm
   WaitingCommands& waiting = waiting_.get_mutable();
   waiting.ids.push_back(id);
   waiting.deadline = std::min(waiting.deadline, command_deadline + overlay::storage_grace);
-  store_time_ = now;  // The results of one batch share a write.
+  schedule_immediate_store(now);
 }
 
 void ContactCache::flush_changes(TimePoint now) {

@@ -13,6 +13,8 @@ class ContactCache {
 
   /// For a change that can be read again from the directory.
   void schedule_store(TimePoint now);
+  /// The changes of one input share a write.
+  void schedule_immediate_store(TimePoint now) { store_time_ = now; }
   /// Acknowledges the command `id`, whose change the book holds, once the book is durable. The
   /// change stands at the directory, so a disk that fails or hangs only delays the reply.
   void reply_once_stored(TimePoint now, CommandId id, TimePoint command_deadline);

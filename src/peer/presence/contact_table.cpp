@@ -71,12 +71,12 @@ std::optional<ContactTable> ContactTable::parse_record(RecordPool* pool, ByteVie
     header.is_owner_invisible = reader.read<std::uint32_t>();
     if (version == format_version) {
       header.log_position = reader.read<std::uint32_t>();
-      header.reserved = reader.read<std::uint32_t>();
+      header.unconfirmed_change_count = reader.read<std::uint32_t>();
     }
     blocked_count = reader.read<std::uint32_t>();
   }
   if (version > format_version || version < format_version_without_block_list ||
-      header.contact_count > contacts_max ||
+      header.contact_count > contacts_max || header.unconfirmed_change_count > record.size() ||
       (blocked_count > blocked_users_max && blocked_count != unknown_blocked_count)) {
     return std::nullopt;
   }
@@ -84,6 +84,10 @@ std::optional<ContactTable> ContactTable::parse_record(RecordPool* pool, ByteVie
   if (blocked_count != unknown_blocked_count) {
     std::ranges::generate(blocked_users.emplace(blocked_count),
                           [&] { return reader.read<UserId>(); });
+  }
+  std::vector<UnconfirmedChange> changes(header.unconfirmed_change_count);
+  for (UnconfirmedChange& change : changes) {
+    change = {reader.read<UserId>(), reader.read<CommandKind>()};
   }
   std::vector<overlay::ContactEntry> contacts;
   contacts.reserve(header.contact_count);
@@ -95,9 +99,12 @@ std::optional<ContactTable> ContactTable::parse_record(RecordPool* pool, ByteVie
     }
     contacts.push_back(std::move(*contact));
   }
-  return reader.is_complete() ? std::optional(ContactTable(pool, header, std::move(contacts),
-                                                           std::move(blocked_users)))
-                              : std::nullopt;
+  if (!reader.is_complete()) {
+    return std::nullopt;
+  }
+  ContactTable table(pool, header, std::move(contacts), std::move(blocked_users));
+  table.unconfirmed_changes_ = std::move(changes);
+  return table;
 }
 
 Bytes ContactTable::encode_record() const {
@@ -105,12 +112,18 @@ Bytes ContactTable::encode_record() const {
   const auto append_fields = [&](const wire::Writer& writer) {
     record.insert(record.end(), writer.get_view().begin(), writer.get_view().end());
   };
+  Header header = header_;
+  header.unconfirmed_change_count = static_cast<std::uint32_t>(unconfirmed_changes_.size());
   append_fields(wire::Writer().write(
-      format_version, header_,
+      format_version, header,
       blocked_users_ ? static_cast<std::uint32_t>(blocked_users_->size()) : unknown_blocked_count));
   for (const UserId user : blocked_users_.value_or(std::vector<UserId>())) {
     wire::Writer writer;
     append_fields(writer.write(user));
+  }
+  for (const auto& [user, kind] : unconfirmed_changes_) {
+    wire::Writer writer;
+    append_fields(writer.write(user, kind));
   }
   for (const auto& [prefix, row] : entries_) {
     wire::Writer writer;
@@ -146,6 +159,7 @@ ContactTable ContactTable::copy_with_contact(
   const Prefix prefix = compute_prefix(user);
   ContactTable table(pool, header, {});
   table.blocked_users_ = blocked_users_;
+  table.unconfirmed_changes_ = unconfirmed_changes_;
   std::vector<Entry>& entries = table.entries_;
   entries.reserve(entries_.size() + 1);
   std::ranges::copy_if(entries_, std::back_inserter(entries), [&](const Entry& entry) {
@@ -166,6 +180,12 @@ ContactTable ContactTable::copy_with_blocked_users(const Header& header,
   ContactTable table = *this;
   table.header_ = header;
   table.blocked_users_ = std::move(blocked_users);
+  return table;
+}
+
+ContactTable ContactTable::copy_with_unconfirmed_change(const UnconfirmedChange& change) const {
+  ContactTable table = *this;
+  table.unconfirmed_changes_.push_back(change);
   return table;
 }
 

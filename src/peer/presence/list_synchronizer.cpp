@@ -58,7 +58,10 @@ void ListSynchronizer::start_session(TimePoint now, const overlay::SessionInfo& 
       book_.has_list() && header.list_version == session.list_version
           ? std::optional(OwnAccess{header.epoch_floor, header.list_version, header.own_key})
           : std::nullopt);
-  may_lack_change_ = !is_book_current();
+  may_lack_change_ = !is_book_current() || book_.has_unconfirmed_changes();
+  if (book_.has_unconfirmed_changes()) {
+    own_record_.draw_local_key(now, context_.random);
+  }
   if (may_lack_change_) {
     schedule_list_read(now);
   }
@@ -183,13 +186,27 @@ void ListSynchronizer::change_list(TimePoint now, CommandId id, CommandKind kind
           cache_.reply_once_stored(time, id, deadline);
           return;
         }
-        // The read runs once the outcome is settled.
         if (generation == generation_ && result.error().code == ErrorCode::outcome_unknown) {
-          may_lack_change_ = true;
-          schedule_list_read(time + context_.random.draw_duration({}, read_backoff_base));
+          handle_unknown_outcome(time, kind, crypto::derive_user_id(user_name));
         }
         context_.fail_command(id, result.error());
       });
+}
+
+void ListSynchronizer::handle_unknown_outcome(TimePoint now, CommandKind kind, UserId user) {
+  // The read runs once the outcome is settled.
+  may_lack_change_ = true;
+  schedule_list_read(now + context_.random.draw_duration({}, read_backoff_base));
+  const bool may_hold_key = !book_.has_block_list() || (book_.may_have_access(user) &&
+                                                        !book_.has_unconfirmed_revocation(user));
+  if (book_.has_list()) {
+    book_.add_unconfirmed_change(kind, user);
+    cache_.schedule_immediate_store(now);
+  }
+  if ((kind == CommandKind::block_user || kind == CommandKind::remove_contact) && may_hold_key &&
+      own_record_.draw_local_key(now, context_.random)) {
+    connection_.mark_record_changed(now);
+  }
 }
 
 void ListSynchronizer::handle_change_result(TimePoint now, CommandKind kind,

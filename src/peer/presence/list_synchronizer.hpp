@@ -59,6 +59,7 @@ class ListSynchronizer {
   void replace_presence_key(TimePoint now);
   void read_access(TimePoint now, const std::vector<UserId>& users);
   void handle_list(TimePoint now, overlay::ContactList list);
+  void handle_unknown_outcome(TimePoint now, CommandKind kind, UserId user);
   void handle_change_result(TimePoint now, CommandKind kind, const std::string& user_name,
                             const overlay::ListChangeResult& result);
   void set_own_access(TimePoint now, const OwnAccess& access);

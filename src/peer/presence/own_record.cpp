@@ -122,4 +122,20 @@ bool OwnRecord::accept_key_proof(TimePoint now, UserId watcher, std::uint64_t pr
   return handle_timeout(now);
 }
 
+bool OwnRecord::draw_local_key(TimePoint now, Random& random) {
+  if (!latest_access_) {
+    return false;
+  }
+  OwnAccess access = *latest_access_;
+  access.key.key = random.draw_bytes<sizeof(crypto::ShortKey)>();
+  return set_access(now, access);
+}
+
+bool OwnRecord::admit_unconfirmed_watcher(TimePoint now, Random& random, UserId watcher) {
+  const std::uint32_t next_list_version = latest_access_->list_version + 1;
+  return std::exchange(history_.get_mutable().grant_versions[watcher], next_list_version) !=
+             next_list_version &&
+         draw_local_key(now, random);
+}
+
 }  // namespace cedarline::presence

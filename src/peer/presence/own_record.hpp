@@ -1,15 +1,19 @@
 // The content of the signed-in user's record, and the keys that it was encrypted with.
 //
 // Invariants (models/presence_keys.pml):
-// - A presence is published only under the latest key that the directory had reported when the
+// - A presence is published only under the key that was the latest when the
 //   presence was adopted. While the adoption of a key is deferred, so is that of a presence.
 // - A watcher is given no key from before its access.
+// - While the outcome of a revocation is unknown, the latest key is a local one, which the
+// directory
+//   cannot give out.
 #pragma once
 
 #include <map>
 #include <vector>
 
 #include "base/lazy.hpp"
+#include "base/random.hpp"
 #include "protocol/presence/record.hpp"
 
 namespace cedarline::presence {
@@ -53,6 +57,13 @@ class OwnRecord {
   /// lists lack. If that is the next of the chain, the reply to a grant was lost, and this advances
   /// the key. Returns whether the record has changed.
   bool accept_key_proof(TimePoint now, UserId watcher, std::uint64_t proof);
+
+  /// Replaces the latest key with a random one of the same version, until the directory's next
+  /// report. Watchers get it from the owner. Returns whether the record has changed.
+  bool draw_local_key(TimePoint now, Random& random);
+  /// The same, once for each `watcher` whose grant is unconfirmed, who then gets only the latest
+  /// key.
+  bool admit_unconfirmed_watcher(TimePoint now, Random& random, UserId watcher);
 
  private:
   /// Allocated at the first change of the key.

@@ -95,18 +95,24 @@ bool PresenceClient::may_be_blocked(UserId user) const {
 std::optional<overlay::OwnerKey> PresenceClient::answer_key_query(TimePoint now,
                                                                   const link::SessionId& watcher,
                                                                   const overlay::KeyQuery& query) {
-  if (!synchronizer_.is_book_current()) {
+  if (!synchronizer_.is_book_current() || book_.has_unconfirmed_revocation(watcher.user)) {
     return std::nullopt;
   }
   const auto held_version = book_.get_held_version(watcher.user);
-  if (!held_version || book_.is_blocked(watcher.user)) {
-    if (own_record_.accept_key_proof(now, watcher.user, query.key_proof)) {
-      connection_.mark_record_changed(now);
-    }
+  if (held_version && held_version->epoch != watcher.epoch && !book_.is_blocked(watcher.user)) {
     return std::nullopt;
   }
-  if (held_version->epoch != watcher.epoch) {
-    return std::nullopt;
+  if (!held_version || book_.is_blocked(watcher.user)) {
+    // A proof costs the other watchers nothing, but fails after a local key or an exhausted chain.
+    const bool is_proven = own_record_.accept_key_proof(now, watcher.user, query.key_proof);
+    const bool is_admitted = !is_proven && book_.may_have_access(watcher.user);
+    if (is_proven || (is_admitted &&
+                      own_record_.admit_unconfirmed_watcher(now, context_.random, watcher.user))) {
+      connection_.mark_record_changed(now);
+    }
+    if (!is_admitted) {
+      return std::nullopt;
+    }
   }
   const presence::OwnAccess& own = *own_record_.get_latest_access();
   return overlay::OwnerKey{own_record_.select_keys(watcher.user, query.key_version),

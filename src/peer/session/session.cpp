@@ -274,6 +274,11 @@ void Session::handle_change(TimePoint now, Change change) {
   if (change == Change::shutdown_requested && device_store_.get_repeat_time() != no_deadline) {
     device_store_.repeat_write(now);
   }
+  if (change == Change::shutdown_requested && active_ &&
+      active_->unstored_presence == Presence::invisible &&
+      std::exchange(active_->presence_failure_count, 0) > 0) {
+    send_unstored_presence(now);
+  }
   if (change == Change::route_changed) {
     client_.restart_requests(now);
     if (renewal_ && !active_) {

@@ -61,6 +61,11 @@ class Session final : public overlay::Component,
                              std::optional<Address> supernode) override;
   void handle_timeout(TimePoint now) override;
   TimePoint poll_timeout() const override;
+  /// Waits for one attempt to store `invisible`, or the user's next device would be visible.
+  bool is_ready_to_exit() const override {
+    return !active_ || active_->unstored_presence != Presence::invisible ||
+           active_->presence_failure_count > 0;
+  }
 
   const overlay::SessionInfo* get_session() const override {
     return active_ ? &active_->info : nullptr;
@@ -113,6 +118,9 @@ class Session final : public overlay::Component,
 
   AccountCommands& get_account_commands();
   void send_unstored_presence(TimePoint now);
+  /// For a sign-out that carries `invisible`. It ends with an answer, or when `user_name` has
+  /// signed in on this device again, which stores the choice too.
+  void repeat_sign_out(TimePoint now, DirectoryRequest request, const std::string& user_name);
   Result<> start_command(TimePoint now, CommandId id, const Command& command);
   /// Replies when the record is erased and the directory has been told.
   void sign_out(TimePoint now, CommandId id);

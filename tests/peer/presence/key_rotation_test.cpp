@@ -92,6 +92,25 @@ TEST_F(WholePeerTest, OwnerLearnsItsNewKeyThoughTheReplyToItsWriteIsLost) {
   EXPECT_EQ(std::ranges::count(new_device.events, Presence::online, &Event::presence), 1);
 }
 
+// The directory derives another key than the one that Ann publishes under, so only Ann has it.
+TEST_F(WholePeerTest, NewDeviceSeesACutOffContactWhoseSaltARestoreHasLost) {
+  network.filter = [this](const Packet& packet) {
+    return !cluster.is_replica(packet.source) ||
+           (packet.destination.address != ann->host.address &&
+            wire::parse_header(packet.datagram)->family != wire::Family::tunnel);
+  };
+  directory::AccountStore accounts(cluster.replicas[0].store);
+  directory::Account account = accounts.find_account("ann").value();
+  ++account.presence_salt;
+  accounts.put_account(crypto::derive_user_id("ann"), account);
+  cluster.restore_backup(cluster.create_backup());
+  bob->host.node = nullptr;
+  const PeerDevice& new_device = add_peer("bob", SupernodeMode::never);
+  network.run_for(presence_lag_max);
+  EXPECT_EQ(get_shown_presence(new_device), Presence::online);
+  ASSERT_TRUE(ann->run_command({CommandKind::list_contacts}).is_cached);
+}
+
 TEST_F(WholePeerTest, LateCopyOfAListReadReplacesNoKey) {
   std::vector<Packet> copies;
   network.filter = [&](const Packet& packet) {
