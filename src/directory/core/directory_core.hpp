@@ -3,6 +3,7 @@
 #include "directory/core/admission.hpp"
 #include "directory/core/proposer.hpp"
 #include "directory/core/rate_limits.hpp"
+#include "directory/core/roster_service.hpp"
 #include "directory/core/takeover_notifier.hpp"
 #include "directory/core/telemetry_collector.hpp"
 
@@ -27,6 +28,7 @@ struct DirectoryCore {
         admission(authority, state),
         proposer(now, config, proposer_id, state, log),
         notifier(suite, authority, state, replica_index, proposer_id),
+        rosters(now, suite, authority, state, proposer, proposer_id),
         guess_limiter(proposer_id) {
     notifier.repeat_stored_takeovers(now, state.take_takeovers());
     admission.set_tier_capacity(config.sign_in_capacity);
@@ -45,7 +47,9 @@ struct DirectoryCore {
     if (was_suspended) {
       requests.clear();
     }
-    if (notifier.handle_entry(now, headers, state.take_takeovers()) && requests.empty()) {
+    const bool has_due_notice = notifier.handle_entry(now, headers, state.take_takeovers());
+    const bool has_due_directive = rosters.handle_entry(now, state.take_roster_events());
+    if ((has_due_notice || has_due_directive) && requests.empty()) {
       requests.resize(1);
     }
     for (std::size_t index = 0; index < requests.size(); ++index) {
@@ -66,6 +70,7 @@ struct DirectoryCore {
     status.history_number = history.number;
     status.resize_count = history.resize_count;
     status.replica_count = static_cast<std::uint8_t>(history.replica_count);
+    status.witnesses = rosters.get_status();
     admission.fill_status(now, status);
     const auto lock = state.lock_for_reading();
     status.revision = to_underlying(state.get_revision());
@@ -83,6 +88,7 @@ struct DirectoryCore {
   Admission admission;
   Proposer proposer;
   TakeoverNotifier notifier;
+  RosterService rosters;
   GuessLimiter guess_limiter;
   SessionLimiters session_limiters;
   TelemetryCollector telemetry;

@@ -35,6 +35,7 @@ ServiceContext FrontEnd::create_service_context(std::uint32_t index, Random& ran
           .admission = core_.admission,
           .proposer = core_.proposer,
           .notifier = core_.notifier,
+          .rosters = core_.rosters,
           .sender = sender_,
           .secure_random = random,
           .sampling_random = sampling_random_,
@@ -51,6 +52,9 @@ void FrontEnd::handle_datagram(TimePoint now, const Endpoint& source, ByteView d
   }
   if (const auto nonce = parse_notice_acknowledgement(datagram)) {
     core_.notifier.handle_acknowledgement(*nonce);
+    return;
+  }
+  if (core_.rosters.try_handle_datagram(now, source, datagram, transport_)) {
     return;
   }
   if (core_.proposer.is_full()) {
@@ -310,6 +314,8 @@ void FrontEnd::answer_requests(TimePoint now, PendingRequests requests) {
 void FrontEnd::handle_timeout(TimePoint now) {
   serve_arrival_queue(now);
   sign_in_service_.handle_timeout(now);
+  core_.rosters.handle_timeout(now, transport_,
+                               core_.history_fence->get_serving_version().has_value());
   core_.proposer.handle_timeout(now, core_.admission.is_saturated(now));
   statistics_.takeover_notice_count +=
       core_.notifier.send_due_notices(now, transport_, sampling_random_);
@@ -317,7 +323,7 @@ void FrontEnd::handle_timeout(TimePoint now) {
 
 TimePoint FrontEnd::poll_timeout() const {
   return std::min({core_.proposer.poll_timeout(), sign_in_service_.poll_timeout(),
-                   core_.notifier.poll_timeout(),
+                   core_.notifier.poll_timeout(), core_.rosters.poll_timeout(),
                    arrival_queue_.empty() ? no_deadline : core_.admission.get_service_time()});
 }
 

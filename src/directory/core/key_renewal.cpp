@@ -1,5 +1,7 @@
 #include "directory/core/key_renewal.hpp"
 
+#include "directory/core/fence_gate.hpp"
+
 namespace cedarline::directory {
 
 struct PendingRenewal {
@@ -72,6 +74,11 @@ void answer_renewal(const ServiceContext& context, const Requester& requester,
   const SessionRow row = read_row(context.state, renewal.device.user);
   if (std::ranges::count(renewal.owner_ids, row.owner_id) == 0) {
     context.sender.send_failure(requester, context.state.get_ownership_error(row));
+    return;
+  }
+  if (const auto lock = context.state.lock_for_reading();
+      context.state.get_rosters().find_fence(row.user) != nullptr) {
+    refuse_until_fenced(context, requester, witness::witness_wait);
     return;
   }
   const KeyGeneration& generation = *requester.generation;

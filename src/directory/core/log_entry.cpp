@@ -42,6 +42,15 @@ std::size_t parse_commands(wire::Reader reader, std::vector<LogCommand>& command
 
 }  // namespace
 
+Bytes encode_roster_command(proto::RosterCommand roster_command) {
+  proto::Command command;
+  *command.mutable_change_rosters() = std::move(roster_command);
+  Bytes bytes;
+  append_values(bytes, CommandType::protobuf, static_cast<std::uint16_t>(command.ByteSizeLong()));
+  append_elements(bytes, wire::serialize_message(command));
+  return bytes;
+}
+
 ParsedEntry parse_entry(ByteView entry) {
   ParsedEntry parsed;
   do {

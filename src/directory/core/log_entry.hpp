@@ -94,6 +94,9 @@ inline void write_command(wire::Writer& writer, const proto::Command& command) {
   wire::write_message(writer, command);
 }
 
+/// A roster exceeds a wire::Writer.
+Bytes encode_roster_command(proto::RosterCommand roster_command);
+
 inline ByteView read_protobuf_command(wire::Reader& reader) {
   return reader.read_bytes(reader.read<std::uint16_t>());
 }

@@ -99,6 +99,12 @@ class Proposer {
     add_command(now, writer.get_view());
   }
 
+  /// The same for commands that no request waits for.
+  void add_commands(TimePoint now, ByteView commands) {
+    const std::scoped_lock lock(mutex_);
+    add_command(now, commands);
+  }
+
   /// Returns the requests that waited for the applied entry, which holds at most one batch of this
   /// proposer.
   RequestsByFrontEnd complete_entry(TimePoint now, std::span<const BatchHeader> headers);

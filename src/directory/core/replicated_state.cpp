@@ -65,10 +65,13 @@ ReplicatedState::ReplicatedState(TimePoint now, KeyValueStore& store, std::uint3
       accounts_(store, contact_table_size_max),
       sessions_(store),
       permits_(now),
+      pool_(&store),
       login_times_(store),
       takeovers_(store, sessions_),
       epoch_floor_(load_epoch_floor(store)),
       version_offsets_(load_version_offsets(store)),
+      rosters_(store, epoch_floor_),
+      lease_timers_(now, store, rosters_),
       suspension_(load_suspension(store, epoch_floor_)),
       replica_index_(replica_index),
       clock_(now, store, identity),
@@ -109,6 +112,8 @@ std::vector<BatchHeader> ReplicatedState::apply_entry(TimePoint now, Revision re
   }
   sessions_.persist_changes();
   takeovers_.persist_changes();
+  roster_events_ = rosters_.take_events();
+  lease_timers_.update_timers(now, roster_events_.has_roster_change);
   revision_ = revision;
   std::erase_if(parsed.headers, [](const BatchHeader& header) {
     return header.clock_status == ClockStatus::earlier_era;
@@ -146,6 +151,32 @@ void ReplicatedState::advance_clocks(TimePoint now, const BatchHeader& header) {
   }
 }
 
+std::uint32_t ReplicatedState::get_replica_rank(std::uint64_t salt) const {
+  std::uint32_t live_count = 0;
+  std::optional<std::uint32_t> own_index;
+  for (std::size_t index = 0; index < replica_entry_times_.size(); ++index) {
+    if (service_time_ - replica_entry_times_[index] < replica_timeout) {
+      own_index = index == replica_index_ ? live_count : own_index;
+      ++live_count;
+    }
+  }
+  return own_index ? static_cast<std::uint32_t>((*own_index + salt % live_count) % live_count)
+                   : std::max(live_count, 1U);
+}
+
+void ReplicatedState::apply_roster_command(const proto::RosterCommand& command) {
+  if (!rosters_.apply_command(command) || !command.has_end_fence()) {
+    return;
+  }
+  const SessionRow* row = sessions_.find_row(UserId{command.end_fence().user()});
+  for (const std::uint64_t party : command.end_fence().parties()) {
+    if (const SessionRow* other = sessions_.find_row(UserId{party});
+        row != nullptr && other != nullptr && other != row && other->session_id != 0) {
+      takeovers_.record_witnessed_party(*row, *other);
+    }
+  }
+}
+
 void ReplicatedState::apply_sign_in(const SignInCommand& command, std::uint8_t proposer_index) {
   const bool is_resume = command.type == CommandType::resume;
   // A date of an earlier era could not be compared with those of later commands.
@@ -176,6 +207,7 @@ void ReplicatedState::apply_sign_in(const SignInCommand& command, std::uint8_t p
     login_times_.record_login(row.user, command.command_date);
   }
   row.epoch = std::max(row.epoch, epoch_floor_) + 1;
+  rosters_.start_fence(row.user, row.epoch, stored == nullptr);
   row.session_id = command.session_id;
   row.hint = command.hint;
   row.hint_sequence = 0;
@@ -210,6 +242,10 @@ void ReplicatedState::apply_repeated_sign_in(SessionRow& row, const SignInComman
 
 void ReplicatedState::apply_command(TimePoint now, const proto::Command& command) {
   const UserId user{command.user()};
+  if (command.has_change_rosters()) {
+    apply_roster_command(command.change_rosters());
+    return;
+  }
   if (command.has_create_account()) {
     apply_account_creation(user, command.create_account());
     return;

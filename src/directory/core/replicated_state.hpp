@@ -7,6 +7,7 @@
 
 #include "directory/core/account.hpp"
 #include "directory/core/epoch_floor.hpp"
+#include "directory/core/lease_timers.hpp"
 #include "directory/core/log_clock.hpp"
 #include "directory/core/login_times.hpp"
 #include "directory/core/permit_table.hpp"
@@ -32,6 +33,7 @@ class ReplicatedState {
   void commit_entry() { store_.commit_revision(revision_); }
   /// On the thread of apply_entry.
   std::vector<Takeover> take_takeovers() { return takeovers_.take_takeovers(); }
+  RosterEvents take_roster_events() { return std::exchange(roster_events_, {}); }
   /// Held around any other write to the store.
   [[nodiscard]] std::unique_lock<std::shared_mutex> lock_for_writing() {
     is_writer_waiting_ = true;
@@ -54,6 +56,11 @@ class ReplicatedState {
   /// The thread of apply_entry needs no lock for it.
   const SuspensionState& get_suspension() const { return suspension_; }
   Revision get_revision() const { return revision_; }
+  const RosterTable& get_rosters() const { return rosters_; }
+  const LeaseTimers& get_lease_timers() const { return lease_timers_; }
+  /// Orders the replicas that have lately committed an entry, from 0, in a rotation that `salt`
+  /// selects. Any other comes last.
+  std::uint32_t get_replica_rank(std::uint64_t salt) const;
 
   std::uint32_t get_epoch_floor() const { return epoch_floor_; }
   const VersionOffsets& get_version_offsets() const { return version_offsets_; }
@@ -78,6 +85,7 @@ class ReplicatedState {
   void apply_sign_in(const SignInCommand& command, std::uint8_t proposer_index);
   void apply_repeated_sign_in(SessionRow& row, const SignInCommand& command);
   void apply_command(TimePoint now, const proto::Command& command);
+  void apply_roster_command(const proto::RosterCommand& command);
   void apply_account_creation(UserId user, const proto::AccountCreation& creation);
   void apply_verifier_migration(UserId user, const proto::VerifierChange& change);
   void apply_owner_change(UserId user, const proto::OwnerChange& change);
@@ -103,6 +111,9 @@ class ReplicatedState {
   TakeoverTable takeovers_;
   const std::uint32_t epoch_floor_;
   const VersionOffsets version_offsets_;
+  RosterTable rosters_;
+  LeaseTimers lease_timers_;
+  RosterEvents roster_events_;
   SuspensionState suspension_;
 
   std::uint32_t replica_index_;

@@ -52,6 +52,10 @@ proto::PoolMember RoleReportService::build_member(TimePoint now, UserId user, co
   copy.set_primary_client_count(report.primary_client_count());
   copy.set_free_slot_count(report.free_slot_count());
   copy.set_client_count(report.client_count());
+  if (report.witness_key().size() == sizeof(crypto::PublicKey)) {
+    copy.set_witness_key(report.witness_key());
+    copy.set_uplink_kbps(report.uplink_kbps());
+  }
   const Address target = wire::to_address(report.audit().target());
   const std::int64_t period = get_audit_period(now);
   // Another replica's log time may be in the next period.
@@ -81,6 +85,7 @@ void RoleReportService::complete_reply(TimePoint now, UserId user, const Address
         {address, Protocol::tcp}, {ReachabilityType::dial_back, report.dial_back_nonce()});
   }
   reply.set_observed_address(address.to_integer());
+  reply.set_roster_digest(context_.rosters.get_roster_digest());
   reply.set_is_evicted(pool.get_listing(address) == Listing::evicted);
   // Otherwise a restart would make every supernode distrust its honest introducers.
   if (pool.is_complete()) {

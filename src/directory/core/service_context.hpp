@@ -2,6 +2,7 @@
 
 #include "directory/core/admission.hpp"
 #include "directory/core/proposer.hpp"
+#include "directory/core/roster_service.hpp"
 #include "directory/core/takeover_notifier.hpp"
 
 namespace cedarline::directory {
@@ -15,6 +16,7 @@ struct ServiceContext {
   const Admission& admission;
   Proposer& proposer;
   TakeoverNotifier& notifier;
+  RosterService& rosters;
   ReplySender& sender;
   Random& secure_random;
   /// Cheaper than `secure_random`, for samples.

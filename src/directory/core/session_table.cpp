@@ -18,7 +18,7 @@ SessionTable::SessionTable(KeyValueStore& store) : store_(store) {
   }
   for (std::size_t row_index = 0; row_index < row_count_; ++row_index) {
     const UserId user = get_row(row_index).user;
-    index_[to_underlying(user) % index_shard_count].emplace(user, row_index);
+    index_[get_shard_index(user)].emplace(user, row_index);
   }
 }
 
@@ -69,7 +69,7 @@ SessionRow& SessionTable::get_row(std::size_t row_index) {
 }
 
 const SessionRow* SessionTable::find_row(UserId user) const {
-  const auto& shard = index_[to_underlying(user) % index_shard_count];
+  const auto& shard = index_[get_shard_index(user)];
   const auto match = shard.find(user);
   if (match == shard.end()) {
     return nullptr;
@@ -77,10 +77,28 @@ const SessionRow* SessionTable::find_row(UserId user) const {
   return &(*pages_[match->second / rows_per_page].rows)[match->second % rows_per_page];
 }
 
+std::vector<const SessionRow*> SessionTable::list_rows(UserId first, UserId last,
+                                                       std::size_t count_max) const {
+  std::vector<std::pair<UserId, std::uint32_t>> entries;
+  for (std::size_t shard = get_shard_index(first);
+       shard <= get_shard_index(last) && entries.size() < count_max; ++shard) {
+    std::ranges::copy_if(index_[shard], std::back_inserter(entries), [&](const auto& entry) {
+      return entry.first >= first && entry.first <= last;
+    });
+  }
+  const std::span lowest = std::span(entries).first(std::min(entries.size(), count_max));
+  std::ranges::partial_sort(entries, entries.begin() + std::ssize(lowest));
+  std::vector<const SessionRow*> rows;
+  for (const auto& [user, row_index] : lowest) {
+    rows.push_back(&(*pages_[row_index / rows_per_page].rows)[row_index % rows_per_page]);
+  }
+  return rows;
+}
+
 void SessionTable::prefetch_rows(std::span<const UserId> users) const {
   for (std::size_t index = 0; index < users.size() + prefetch_distance; ++index) {
     if (index < users.size()) {
-      index_[to_underlying(users[index]) % index_shard_count].prefetch(users[index]);
+      index_[get_shard_index(users[index])].prefetch(users[index]);
     }
     if (index >= prefetch_distance) {
       __builtin_prefetch(find_row(users[index - prefetch_distance]));
@@ -89,7 +107,7 @@ void SessionTable::prefetch_rows(std::span<const UserId> users) const {
 }
 
 void SessionTable::put_row(const SessionRow& row) {
-  auto& shard = index_[to_underlying(row.user) % index_shard_count];
+  auto& shard = index_[get_shard_index(row.user)];
   const std::uint32_t row_index = shard.try_emplace(row.user, row_count_).first->second;
   get_row(row_index) = row;
   changed_rows_.push_back(row_index);

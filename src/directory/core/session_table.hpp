@@ -63,6 +63,8 @@ class SessionTable {
   /// Overlaps the cache misses of later calls to find_row.
   void prefetch_rows(std::span<const UserId> users) const;
   void put_row(const SessionRow& row);
+  /// Returns the rows with the lowest user ids from `first` to `last`, in ascending order.
+  std::vector<const SessionRow*> list_rows(UserId first, UserId last, std::size_t count_max) const;
   std::size_t size() const { return row_count_; }
 
   /// Writes the rows changed since the last call to the store.
@@ -72,8 +74,13 @@ class SessionTable {
   static constexpr std::size_t rows_per_page = 256;
   /// Twice as many would write 84 bytes for each change, and store 5 times the table instead of 3.
   static constexpr std::size_t changes_per_page = 2 * rows_per_page;
-  /// Each shard grows by itself, which bounds the pause of a rehash.
-  static constexpr std::size_t index_shard_count = 1024;
+  /// Each shard grows by itself, which bounds the pause of a rehash, and has a range of user ids.
+  static constexpr int index_shard_bits = 12;
+  static constexpr std::size_t index_shard_count = std::size_t{1} << index_shard_bits;
+
+  static std::size_t get_shard_index(UserId user) {
+    return to_underlying(user) >> (64 - index_shard_bits);
+  }
 
   using Page = std::array<SessionRow, rows_per_page>;
 

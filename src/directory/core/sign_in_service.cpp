@@ -1,6 +1,7 @@
 #include "directory/core/sign_in_service.hpp"
 
 #include "crypto/user_name.hpp"
+#include "directory/core/fence_gate.hpp"
 #include "directory/core/key_renewal.hpp"
 #include "directory/core/login_order.hpp"
 
@@ -178,6 +179,9 @@ bool SignInService::handle_password_sign_in(TimePoint now, const Requester& requ
     context_.sender.send_failure(requester, {ErrorCode::challenge_expired});
     return true;
   }
+  if (try_refuse_replacement(now, context_, requester, device.user)) {
+    return true;
+  }
   const std::uint64_t owner_id =
       context_.authority.derive_owner_id(device.id, request.resume_token());
   propose_sign_in(now, requester,
@@ -285,10 +289,19 @@ std::vector<SignInService::GrantedSignIn> SignInService::select_granted(
       continue;
     }
     sign_in.commit_time = sign_in.commit_time.value_or(now);
+    const FenceStatus fence = context_.rosters.request_fence(now, row->user);
+    if (!fence.is_finished && now + fence.remaining_time > *sign_in.commit_time + fence_hold_max) {
+      refuse_until_fenced(context_, sign_in.requester, fence.remaining_time);
+      continue;
+    }
     const TimePoint permit_expiry = context_.state.get_permits().get_expiry(row->user);
     if (row->epoch > 1 && permit_expiry > now) {
       ++context_.statistics.permit_wait_count;
       deferred_sign_ins_.emplace(permit_expiry, std::move(sign_in));
+      continue;
+    }
+    if (!fence.is_finished) {
+      deferred_sign_ins_.emplace(now + fence_poll_interval, std::move(sign_in));
       continue;
     }
     // If this replica alone knew of the takeover, its failure would leave a call of the replaced

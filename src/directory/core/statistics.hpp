@@ -24,6 +24,8 @@ struct DirectoryStatistics {
   std::uint64_t permit_count = 0;
   /// Sign-ins whose acknowledgement waited for a ring permit to expire.
   std::uint64_t permit_wait_count = 0;
+  /// Sign-ins that were refused because witnesses had not acknowledged, or could not.
+  std::uint64_t fence_refusal_count = 0;
   std::uint64_t takeover_notice_count = 0;
   std::uint64_t location_hint_count = 0;
   std::uint64_t write_count = 0;

@@ -21,10 +21,14 @@ enum class KeyPrefix : std::uint8_t {
   account = 'a',
   takeover_record = 'c',
   epoch_floor = 'e',
+  floor = 'f',
   clock_era = 'g',
   login_time = 'l',
+  fence = 'n',
   pool_snapshot = 'p',
   session_record = queue_key_prefix,
+  roster = 'r',
+  uptime = 'u',
   service_suspension = 'z',
 };
 

@@ -48,6 +48,15 @@ void SupernodePool::add_report(UserId user, const proto::PoolMember& report) {
       .role = static_cast<Role>(report.report().role())};
   remove_supernode(user);
   evaluate_evidence(member, report.report());
+  if (const auto key = wire::parse_fixed_field<crypto::PublicKey>(report.report().witness_key())) {
+    witness_candidates_.add_candidate({.user = user,
+                                       .key = *key,
+                                       .address = member.address,
+                                       .role = member.is_unreachable ? Role::client : member.role,
+                                       .uplink_kbps = report.report().uplink_kbps(),
+                                       .uptime = uptimes_.get_uptime(user),
+                                       .report_time = time_});
+  }
   if (member.role == Role::supernode) {
     supernode_indices_[user] = supernodes_.size();
     supernodes_.push_back(member);
@@ -189,6 +198,13 @@ void SupernodePool::expire_reports(std::size_t session_count) {
 bool SupernodePool::is_available(const Address& address) const {
   const auto report = free_slot_report_times_.find(address.to_integer());
   return report != free_slot_report_times_.end() && time_ - report->second <= report_overdue_age;
+}
+
+bool SupernodePool::is_available(const WitnessCandidate& candidate) const {
+  const Duration age = time_ - candidate.report_time;
+  return ((candidate.role == Role::supernode && age <= report_overdue_age) ||
+          (candidate.role == Role::candidate && age <= partner_report_lifetime)) &&
+         get_listing(candidate.address) != Listing::evicted;
 }
 
 // New accounts cost nothing, so they may be most of the pool, and of any uniform draw from it.

@@ -8,6 +8,7 @@
 #include "directory/core/log.pb.h"
 #include "directory/core/standing_table.hpp"
 #include "directory/core/uptime_table.hpp"
+#include "directory/core/witness_candidates.hpp"
 #include "protocol/directory/plaintext.hpp"
 #include "protocol/directory/status.hpp"
 
@@ -19,6 +20,9 @@ inline constexpr Duration established_uptime = 1h;
 /// directory outage does not empty the pool, which peers would take for the greatest deficit.
 class SupernodePool {
  public:
+  /// `store` keeps the observed uptimes, and may be null.
+  explicit SupernodePool(KeyValueStore* store = nullptr) : uptimes_(store) {}
+
   void add_report(UserId user, const proto::PoolMember& report);
   void advance_time(Duration elapsed) { time_ += elapsed; }
   /// `user`, who asks from `source`, has attached to none of `supernodes`.
@@ -43,6 +47,10 @@ class SupernodePool {
   /// An eviction is suspended while the pool is empty.
   Listing get_listing(const Address& address) const;
   Duration get_observed_uptime(UserId user) const { return uptimes_.get_uptime(user); }
+  const WitnessCandidates& get_witness_candidates() const { return witness_candidates_; }
+  /// Returns whether it has reported on time, as a candidate or a supernode that is not evicted.
+  bool is_available(const WitnessCandidate& candidate) const;
+  std::uint64_t get_primary_client_count() const { return primary_client_count_; }
   std::uint32_t get_supernode_count() const;
   std::uint32_t get_candidate_count() const {
     return static_cast<std::uint32_t>(candidate_report_times_.size());
@@ -89,6 +97,7 @@ class SupernodePool {
   std::deque<Member> partners_;
   StandingTable standings_;
   UptimeTable uptimes_;
+  WitnessCandidates witness_candidates_;
   Duration uptime_expiry_time_{};
   /// As of expire_reports. Empty if their free slots are too few for a storm's sign-ins.
   std::vector<Address> established_supernodes_;

@@ -133,6 +133,13 @@ void TakeoverTable::record_login_after_sign_out(const SessionRow& row) {
       {.session = {row.user, row.epoch, row.get_login_tag()}, .recipient = row.user});
 }
 
+void TakeoverTable::record_witnessed_party(const SessionRow& row, const SessionRow& party) {
+  add_stored_takeover({.session = {row.user, row.epoch, row.get_login_tag()},
+                       .recipient = party.user,
+                       .hint = party.hint,
+                       .has_parties = true});
+}
+
 void TakeoverTable::add_stored_takeover(const Takeover& takeover) {
   takeovers_.push_back(takeover);
   append_values(unwritten_items_, ItemType::takeover, takeover.session.user, takeover.recipient,

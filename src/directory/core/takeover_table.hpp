@@ -44,6 +44,8 @@ class TakeoverTable {
                        const SessionRow& row, std::optional<std::uint8_t> resume_proposer_index);
   /// The tickets of earlier sessions outlast a sign-out, so the presence index needs this notice.
   void record_login_after_sign_out(const SessionRow& row);
+  /// Witnesses have named `party` as that of a session that `row` has replaced.
+  void record_witnessed_party(const SessionRow& row, const SessionRow& party);
   void start_period();
   void persist_changes();
   std::vector<Takeover> take_takeovers() { return std::exchange(takeovers_, {}); }

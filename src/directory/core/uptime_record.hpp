@@ -6,10 +6,8 @@
 
 namespace cedarline::directory {
 
-inline constexpr std::uint8_t uptime_key_prefix = 'u';
-
 inline StoreKey make_uptime_key(UserId user) {
-  return encode_store_key(KeyPrefix{uptime_key_prefix}, to_underlying(user));
+  return encode_store_key(KeyPrefix::uptime, to_underlying(user));
 }
 
 inline Bytes encode_uptime(Duration uptime) {

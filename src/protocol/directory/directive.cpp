@@ -11,6 +11,12 @@ namespace {
 constexpr std::string_view directive_label = "cedarline directive";
 constexpr std::string_view report_label = "cedarline witness report";
 constexpr std::size_t body_offset = wire::header_size + sizeof(crypto::Signature);
+constexpr std::size_t report_base_size_max = 72;
+constexpr std::size_t fence_result_size_max = 10 + fence_parties_max * sizeof(std::uint64_t);
+constexpr std::size_t padding_header_size = 3;
+static_assert(body_offset + report_base_size_max + directive_fences_max * fence_result_size_max +
+                  padding_header_size <=
+              datagram_size_max);
 
 wire::Writer encode_signed_content(std::string_view label, const crypto::PublicKey& member_key,
                                    ByteView body) {
@@ -56,8 +62,12 @@ bool are_floors_valid(const proto::Directive& directive, const proto::Floors& fl
 }  // namespace
 
 wire::Writer encode_directive(const crypto::Suite& suite, const crypto::SigningKeyPair& ticket_keys,
-                              const crypto::PublicKey& member_key,
-                              const proto::Directive& directive) {
+                              const crypto::PublicKey& member_key, proto::Directive directive) {
+  const std::size_t report_size =
+      report_base_size_max + directive.fences().users_size() * fence_result_size_max;
+  if (const std::size_t size = directive.ByteSizeLong(); size < report_size) {
+    directive.mutable_padding()->resize(report_size - size);
+  }
   return encode_signed_datagram(suite, ticket_keys, DatagramType::directive, directive_label,
                                 member_key, directive);
 }

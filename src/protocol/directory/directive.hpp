@@ -15,10 +15,9 @@ inline constexpr std::size_t directive_floors_max = 80;
 inline constexpr std::size_t directive_fences_max = 24;
 inline constexpr std::size_t fence_parties_max = 4;
 
-/// `member_key` is signed, but not sent.
+/// `member_key` is signed, but not sent. The datagram is no smaller than its report.
 wire::Writer encode_directive(const crypto::Suite& suite, const crypto::SigningKeyPair& ticket_keys,
-                              const crypto::PublicKey& member_key,
-                              const proto::Directive& directive);
+                              const crypto::PublicKey& member_key, proto::Directive directive);
 /// Also checks the sizes of the lists, and that all users are in the roster's range.
 std::optional<proto::Directive> verify_directive(const crypto::Suite& suite,
                                                  std::span<const crypto::PublicKey> ticket_keys,

@@ -33,6 +33,25 @@ struct RecentTelemetry {
   bool operator==(const RecentTelemetry&) const = default;
 };
 
+/// What a replica has lately heard from the witnesses. Shares of the users are in parts per
+/// million.
+struct WitnessStatus {
+  static constexpr std::uint32_t whole_ppm = 1'000'000;
+
+  /// Those whose calls would go on without the directory, and the shortest time for which.
+  std::uint32_t coverage_ppm = 0;
+  std::uint32_t lease_remaining_s = 0;
+  /// Those whose takeovers wait for absent witnesses or for an earlier history, and the longest
+  /// time for which they may.
+  std::uint32_t blocked_ppm = 0;
+  std::uint32_t blocked_remaining_s = 0;
+  std::uint32_t roster_count = 0;
+  /// The unfinished ones.
+  std::uint32_t fence_count = 0;
+
+  bool operator==(const WitnessStatus&) const = default;
+};
+
 struct ReplicaStatus {
   std::uint32_t replica_index = 0;
   /// The log has lately committed an entry of this replica, so it is current and has a quorum.
@@ -73,6 +92,8 @@ struct ReplicaStatus {
   std::uint32_t history_number = 0;
   std::uint32_t resize_count = 0;
   std::uint8_t replica_count = 0;
+
+  WitnessStatus witnesses;
 
   bool operator==(const ReplicaStatus&) const = default;
 };

@@ -1,0 +1,315 @@
+#include "directory/core/roster_monitor.hpp"
+
+#include "protocol/directory/directive.hpp"
+#include "wire/protobuf.hpp"
+
+namespace cedarline::directory {
+namespace {
+
+constexpr Duration directive_interval = 5s;
+constexpr Duration retransmission_interval = 1s;
+/// A member is absent when a directive follows this many unanswered ones.
+constexpr int unanswered_count_max = 3;
+/// How much longer each further rank waits before it does the work of the first.
+constexpr Duration rank_delay = directive_interval + 2s;
+
+/// A member gets at most about 700 kbit/s, and the pages of one replica take a fifth of a core.
+constexpr std::size_t pages_per_burst = 8;
+constexpr Duration burst_interval = 100ms;
+constexpr Rate page_rate{.units_per_second = 2000, .burst_units = 250};
+
+constexpr Duration renewal_gap_min = 2s;
+/// Members that answer, but acknowledge no floor, must not block takeovers for ever.
+constexpr Duration fence_age_max = 4 * witness::witness_wait;
+
+proto::TablePage build_page(const ReplicatedState& state, const UserRange& range) {
+  proto::TablePage page;
+  page.set_first_user(to_underlying(range.first));
+  page.set_last_user(to_underlying(range.last));
+  page.set_position(state.get_rosters().get_journal().get_position());
+  for (const SessionRow* row :
+       state.get_sessions().list_rows(range.first, range.last, directive_floors_max + 1)) {
+    if (std::cmp_equal(page.floors().users_size(), directive_floors_max)) {
+      page.set_last_user(to_underlying(row->user) - 1);
+    } else {
+      page.mutable_floors()->add_users(to_underlying(row->user));
+      page.mutable_floors()->add_login_epochs(row->epoch);
+    }
+  }
+  return page;
+}
+
+}  // namespace
+
+bool MemberState::is_absent() const { return unanswered_count > unanswered_count_max; }
+
+RosterMonitor::RosterMonitor(TimePoint now, const RosterTable& table,
+                             const proto::LiveRoster& roster, std::uint64_t first_nonce)
+    : roster_(roster),
+      first_nonce_(first_nonce),
+      last_nonce_(first_nonce),
+      start_time_(now),
+      next_renewal_time_(now) {
+  for (std::size_t index = 0; index < members_.size(); ++index) {
+    const proto::RosterMember& member = roster.members(static_cast<int>(index));
+    members_[index] = {.key = *wire::parse_fixed_field<crypto::PublicKey>(member.key()),
+                       .user = UserId{member.user()},
+                       .address = wire::to_address(member.ipv4_address()),
+                       .due_time = now,
+                       .table_progress_time = now};
+  }
+  update_roster(now, table);
+}
+
+void RosterMonitor::update_roster(TimePoint now, const RosterTable& table) {
+  const proto::LiveRoster& roster = table.get_rosters().at(roster_.position());
+  roster_.set_renewal_count(roster.renewal_count());
+  roster_.set_is_retiring(roster.is_retiring());
+  roster_.set_is_succession_known(roster.is_succession_known());
+  if (roster.renewal_count() > 0 && !first_lease_time_) {
+    first_lease_time_ = now;
+  }
+  if (retirement_mark_ == 0 && (roster.is_retiring() || !table.is_current(roster))) {
+    retirement_mark_ = table.get_history_number() + 1;
+    poll_members_now(now);
+  }
+}
+
+void RosterMonitor::announce_successor(TimePoint now) {
+  if (!std::exchange(has_successor_, true)) {
+    poll_members_now(now);
+  }
+}
+
+void RosterMonitor::poll_members_now(TimePoint now) {
+  for (MemberState& member : members_) {
+    member.due_time = now;
+  }
+}
+
+proto::Directive RosterMonitor::build_directive(std::size_t member_index,
+                                                std::uint64_t nonce) const {
+  proto::Directive directive;
+  directive.set_nonce(nonce);
+  directive.set_history_number(roster_.history_number());
+  directive.set_roster_position(roster_.position());
+  directive.set_first_user(roster_.range().first_user());
+  directive.set_last_user(roster_.range().last_user());
+  directive.set_member_index(static_cast<std::uint32_t>(member_index));
+  directive.set_has_successor(has_successor_);
+  directive.set_retirement_mark(retirement_mark_);
+  directive.set_lease_nonce(members_[member_index].granted_lease_nonce);
+  return directive;
+}
+
+void RosterMonitor::add_directive(std::size_t member_index, proto::Directive directive,
+                                  std::vector<OutgoingDirective>& output) const {
+  output.push_back(
+      {members_[member_index].address, members_[member_index].key, std::move(directive)});
+}
+
+void RosterMonitor::poll_directives(TimePoint now, const Inputs& inputs,
+                                    std::vector<OutgoingDirective>& output) {
+  MemberSet absent_members;
+  for (std::size_t index = 0; index < members_.size(); ++index) {
+    absent_members[index] = members_[index].is_absent();
+  }
+  if (const auto batch = fences_.take_due_batch(now, last_nonce_ + 1, absent_members)) {
+    ++last_nonce_;
+    for (std::size_t index = 0; index < members_.size(); ++index) {
+      if (batch->recipients[index]) {
+        proto::Directive directive = build_directive(index, last_nonce_);
+        *directive.mutable_fences() = batch->floors;
+        add_directive(index, std::move(directive), output);
+      }
+    }
+  }
+  for (std::size_t index = 0; index < members_.size(); ++index) {
+    if (members_[index].due_time <= now) {
+      poll_member(now, index, inputs, output);
+    }
+  }
+}
+
+void RosterMonitor::poll_member(TimePoint now, std::size_t member_index, const Inputs& inputs,
+                                std::vector<OutgoingDirective>& output) {
+  MemberState& member = members_[member_index];
+  if (const WitnessCandidate* candidate =
+          inputs.state.get_pool().get_witness_candidates().find_candidate(member.user);
+      candidate != nullptr && candidate->key == member.key) {
+    member.address = candidate->address;
+  }
+  if (!add_table_directives(now, member_index, inputs, output)) {
+    add_directive(member_index, build_directive(member_index, ++last_nonce_), output);
+  }
+  if (member.unanswered_count == 0) {
+    member.unanswered_since = now;
+  }
+  member.unanswered_count = std::min(member.unanswered_count, unanswered_count_max) + 1;
+  member.sent_nonce = last_nonce_;
+  member.send_time = now;
+  member.due_time = now + (member.is_absent() ? directive_interval : retransmission_interval);
+}
+
+bool RosterMonitor::add_table_directives(TimePoint now, std::size_t member_index,
+                                         const Inputs& inputs,
+                                         std::vector<OutgoingDirective>& output) {
+  const MemberState& member = members_[member_index];
+  const FloorJournal& journal = inputs.state.get_rosters().get_journal();
+  const bool is_stalled =
+      !is_signing(member) && now - member.table_progress_time >= inputs.rank * rank_delay;
+  loading_members_[member_index] =
+      (inputs.rank == 0 || is_stalled || loading_members_[member_index]) && member.is_present() &&
+      retirement_mark_ == 0 && member.table_position < journal.get_position();
+  if (!loading_members_[member_index]) {
+    return false;
+  }
+  UserRange range = get_range(roster_);
+  if (auto update = member.table_position ? journal.build_update(range, *member.table_position)
+                                          : std::nullopt) {
+    // The journal of a large network always has newer floors, which wait for the next interval.
+    loading_members_[member_index] = update->position() < journal.get_position();
+    proto::Directive directive = build_directive(member_index, ++last_nonce_);
+    *directive.mutable_update() = *std::move(update);
+    add_directive(member_index, std::move(directive), output);
+    return true;
+  }
+  if (!member.table_position) {
+    range.first = std::clamp(UserId{member.next_user}, range.first, range.last);
+  }
+  std::size_t page_count = 0;
+  while (page_count < pages_per_burst && inputs.page_limiter.try_consume(now, page_rate)) {
+    ++page_count;
+    proto::Directive directive = build_directive(member_index, ++last_nonce_);
+    const std::uint64_t last_user =
+        (*directive.mutable_page() = build_page(inputs.state, range)).last_user();
+    add_directive(member_index, std::move(directive), output);
+    if (UserId{last_user} == range.last) {
+      break;
+    }
+    range.first = UserId{last_user + 1};
+  }
+  return page_count > 0;
+}
+
+TimePoint RosterMonitor::poll_timeout() const {
+  return std::min(fences_.poll_timeout(),
+                  std::ranges::min_element(members_, {}, &MemberState::due_time)->due_time);
+}
+
+std::optional<crypto::PublicKey> RosterMonitor::find_reporter_key(
+    const proto::WitnessReport& report) const {
+  if (report.history_number() != roster_.history_number() ||
+      report.member_index() >= members_.size() || report.nonce() <= first_nonce_ ||
+      report.nonce() > last_nonce_) {
+    return std::nullopt;
+  }
+  return members_[report.member_index()].key;
+}
+
+void RosterMonitor::record_table_progress(TimePoint now, MemberState& member,
+                                          const proto::WitnessReport& report) {
+  const auto position =
+      report.has_table_position() ? std::optional(report.table_position()) : std::nullopt;
+  const bool has_progress = position != member.table_position ||
+                            report.next_user() != member.next_user || member.report_nonce == 0;
+  member.table_position = position;
+  member.next_user = report.next_user();
+  if (has_progress) {
+    member.table_progress_time = now;
+  }
+  if (report.nonce() != member.sent_nonce) {
+    return;
+  }
+  // A member that makes no progress gets the next burst only after a pause.
+  const bool is_advancing = member.table_progress_time >= member.send_time;
+  if (loading_members_[report.member_index()] || member.report_nonce == 0) {
+    member.due_time =
+        std::min(member.due_time,
+                 member.send_time + (is_advancing ? burst_interval : retransmission_interval));
+  }
+}
+
+std::vector<UserId> RosterMonitor::handle_report(TimePoint now,
+                                                 const proto::WitnessReport& report) {
+  MemberState& member = members_[report.member_index()];
+  if (report.nonce() > member.report_nonce) {
+    if (report.nonce() >= member.sent_nonce && member.unanswered_count > 0 &&
+        member.due_time == member.send_time + retransmission_interval) {
+      member.due_time = member.send_time + directive_interval;
+    }
+    member.unanswered_count = 0;
+    record_table_progress(now, member, report);
+    member.report_nonce = report.nonce();
+    member.lease_nonce = report.lease_nonce();
+    if (member.granted_lease_nonce != member.lease_nonce) {
+      member.granted_lease_nonce = 0;
+    }
+    member.lease_expiry = now + std::min<Duration>(std::chrono::seconds(report.lease_remaining_s()),
+                                                   witness::lease_lifetime);
+    member.has_successor = report.has_successor();
+    if (retirement_mark_ != 0 && report.retirement_mark() != 0) {
+      if (report.retirement_wait_ms() == 0) {
+        member.has_retired = true;
+        member.attests_last = report.retirement_mark() == retirement_mark_ && !member.has_successor;
+        member.had_lease_at_retirement = report.lease_remaining_s() > 0;
+      } else {
+        member.due_time = std::min(
+            member.due_time,
+            now + std::max<Duration>(std::chrono::milliseconds(report.retirement_wait_ms()),
+                                     burst_interval));
+      }
+    }
+  }
+  return fences_.handle_report(now, report);
+}
+
+bool RosterMonitor::needs_renewal(TimePoint now, std::uint32_t rank) {
+  const auto is_due = [&](const MemberState& member) {
+    return is_signing(member) && member.lease_nonce != 0 && member.granted_lease_nonce == 0 &&
+           member.lease_expiry < now + witness::lease_lifetime - witness::lease_renewal_interval;
+  };
+  if (retirement_mark_ != 0 || count_members(is_due) == 0 ||
+      count_signers() < witness::fence_quorum || fences_.get_oldest_age(now) > fence_age_max) {
+    renewal_need_time_.reset();
+    return false;
+  }
+  renewal_need_time_ = renewal_need_time_.value_or(now);
+  return now >= std::max(next_renewal_time_, *renewal_need_time_ + rank * rank_delay);
+}
+
+proto::LeaseRenewal RosterMonitor::prepare_renewal(TimePoint now) {
+  for (MemberState& member : members_) {
+    member.proposed_lease_nonce = is_signing(member) ? member.lease_nonce : 0;
+  }
+  next_renewal_time_ = now + renewal_gap_min;
+  renewal_proposal_id_ = ++last_nonce_;
+  proto::LeaseRenewal renewal;
+  renewal.set_renewal_count(roster_.renewal_count());
+  renewal.set_proposal_id(renewal_proposal_id_);
+  return renewal;
+}
+
+void RosterMonitor::handle_renewal(TimePoint now, std::uint64_t proposal_id) {
+  if (proposal_id != renewal_proposal_id_) {
+    return;
+  }
+  for (MemberState& member : members_) {
+    if (member.proposed_lease_nonce != 0) {
+      member.granted_lease_nonce = std::exchange(member.proposed_lease_nonce, 0);
+      member.due_time = now;
+    }
+  }
+}
+
+Duration RosterMonitor::get_remaining_lease(TimePoint now) const {
+  std::array<TimePoint, witness::roster_size> expiries{};
+  std::ranges::transform(members_, expiries.begin(), [&](const MemberState& member) {
+    return is_signing(member) ? std::max(member.lease_expiry, now) : now;
+  });
+  const auto last = expiries.begin() + witness::voucher_quorum - 1;
+  std::ranges::nth_element(expiries, last, std::greater());
+  return *last - now;
+}
+
+}  // namespace cedarline::directory

@@ -1,0 +1,144 @@
+#pragma once
+
+#include "base/rate_limiter.hpp"
+#include "directory/core/fence_runner.hpp"
+#include "directory/core/replicated_state.hpp"
+
+namespace cedarline::directory {
+
+struct OutgoingDirective {
+  Address address;
+  crypto::PublicKey member_key{};
+  proto::Directive directive;
+};
+
+/// What a replica knows of one member, from its reports.
+struct MemberState {
+  crypto::PublicKey key{};
+  UserId user{};
+  /// The latest that a role report has proved.
+  Address address;
+
+  TimePoint due_time;
+  TimePoint send_time;
+  /// Of the last directive that the due time has caused, and of the latest report.
+  std::uint64_t sent_nonce = 0;
+  std::uint64_t report_nonce = 0;
+  int unanswered_count = 0;
+  TimePoint unanswered_since;
+
+  /// Absent while the table is incomplete.
+  std::optional<std::uint64_t> table_position;
+  std::uint64_t next_user = 0;
+  TimePoint table_progress_time;
+
+  std::uint64_t lease_nonce = 0;
+  /// The nonce in this replica's open renewal, and the one that a renewal has taken effect for.
+  std::uint64_t proposed_lease_nonce = 0;
+  std::uint64_t granted_lease_nonce = 0;
+  TimePoint lease_expiry = TimePoint::min();
+
+  bool has_successor = false;
+  bool has_retired = false;
+  /// It has retired for this history, and knows of no successor.
+  bool attests_last = false;
+  bool had_lease_at_retirement = false;
+
+  /// Only after several unanswered directives, so not right after the replica's start.
+  bool is_absent() const;
+  bool is_present() const { return report_nonce != 0 && !is_absent(); }
+};
+
+/// One replica's exchanges with the members of one live roster: heartbeats, tables, leases, floors
+/// and the retirement. Every replica has one, and their ranks keep them from repeating each other.
+class RosterMonitor {
+ public:
+  /// What poll_directives reads. The caller holds the state's lock.
+  struct Inputs {
+    const ReplicatedState& state;
+    /// 0 at the replica that sends this roster's tables and renews its leases first.
+    std::uint32_t rank = 0;
+    RateLimiter& page_limiter;
+  };
+
+  /// `first_nonce` is secret, and at most 2^63.
+  RosterMonitor(TimePoint now, const RosterTable& table, const proto::LiveRoster& roster,
+                std::uint64_t first_nonce);
+
+  /// Follows each change of the table.
+  void update_roster(TimePoint now, const RosterTable& table);
+  /// Tells the members that the roster has a successor.
+  void announce_successor(TimePoint now);
+  void poll_directives(TimePoint now, const Inputs& inputs, std::vector<OutgoingDirective>& output);
+  TimePoint poll_timeout() const;
+
+  /// Returns the key that must have signed `report`, unless it answers none of the directives.
+  std::optional<crypto::PublicKey> find_reporter_key(const proto::WitnessReport& report) const;
+  /// Returns the users whose fence the authentic `report` finishes in this roster.
+  std::vector<UserId> handle_report(TimePoint now, const proto::WitnessReport& report);
+
+  /// Returns whether this replica should renew the leases now.
+  bool needs_renewal(TimePoint now, std::uint32_t rank);
+  /// Only the nonces that have arrived before this call are granted when the renewal takes effect.
+  proto::LeaseRenewal prepare_renewal(TimePoint now);
+  void handle_renewal(TimePoint now, std::uint64_t proposal_id);
+
+  const proto::LiveRoster& get_roster() const { return roster_; }
+  std::span<const MemberState> get_members() const { return members_; }
+  FenceRunner& get_fences() { return fences_; }
+  const FenceRunner& get_fences() const { return fences_; }
+  /// Since this replica has known of the roster, and of a lease of it.
+  Duration get_age(TimePoint now) const { return now - start_time_; }
+  Duration get_lease_age(TimePoint now) const { return now - first_lease_time_.value_or(now); }
+
+  std::size_t count_members(const auto& predicate) const {
+    return std::ranges::count_if(members_, predicate);
+  }
+  /// It is present, and has every floor up to the roster's position.
+  bool is_signing(const MemberState& member) const {
+    return member.is_present() && member.table_position >= roster_.position();
+  }
+  std::size_t count_signers() const {
+    return count_members(std::bind_front(&RosterMonitor::is_signing, this));
+  }
+  std::size_t count_vouchers(TimePoint now) const {
+    return count_members(
+        [&](const MemberState& member) { return is_signing(member) && member.lease_expiry > now; });
+  }
+  bool has_fence_quorum() const {
+    return witness::roster_size - count_members(&MemberState::is_absent) >= witness::fence_quorum;
+  }
+  /// Returns how long enough of the signers can still vouch.
+  Duration get_remaining_lease(TimePoint now) const;
+
+ private:
+  proto::Directive build_directive(std::size_t member_index, std::uint64_t nonce) const;
+  void add_directive(std::size_t member_index, proto::Directive directive,
+                     std::vector<OutgoingDirective>& output) const;
+  void poll_members_now(TimePoint now);
+  void poll_member(TimePoint now, std::size_t member_index, const Inputs& inputs,
+                   std::vector<OutgoingDirective>& output);
+  /// Returns whether it has added any.
+  bool add_table_directives(TimePoint now, std::size_t member_index, const Inputs& inputs,
+                            std::vector<OutgoingDirective>& output);
+  void record_table_progress(TimePoint now, MemberState& member,
+                             const proto::WitnessReport& report);
+
+  proto::LiveRoster roster_;
+  std::array<MemberState, witness::roster_size> members_;
+  FenceRunner fences_;
+  bool has_successor_ = false;
+  /// See proto::Directive.
+  std::uint32_t retirement_mark_ = 0;
+  const std::uint64_t first_nonce_;
+  std::uint64_t last_nonce_;
+  const TimePoint start_time_;
+  std::optional<TimePoint> first_lease_time_;
+  /// The members to which this replica is sending a table.
+  MemberSet loading_members_;
+  std::uint64_t renewal_proposal_id_ = 0;
+  TimePoint next_renewal_time_;
+  std::optional<TimePoint> renewal_need_time_;
+};
+
+}  // namespace cedarline::directory

@@ -1,0 +1,263 @@
+#include "directory/core/roster_planner.hpp"
+
+#include <ranges>
+#include <set>
+
+#include <absl/container/flat_hash_set.h>
+
+#include "protocol/witness/roster_map.hpp"
+
+namespace cedarline::directory {
+namespace {
+
+/// Longer than a reboot.
+constexpr Duration absence_max = 10min;
+/// With this many absent, all of them are replaced at once: more could block the retirement.
+constexpr std::size_t urgent_absent_count = (witness::roster_size - witness::fence_quorum) / 2 + 1;
+constexpr Duration urgent_absence = 10s;
+/// A successor costs each new member a table, so a small improvement waits longer.
+constexpr Duration replacement_interval = 30s;
+constexpr std::size_t large_improvement_size = 8;
+constexpr Duration improvement_interval = 10min;
+constexpr std::size_t small_improvement_size = 3;
+/// Each live predecessor slows the fences down.
+constexpr std::size_t predecessors_max = 2;
+constexpr Duration table_progress_timeout = 2min;
+/// Longer than a candidate's report stays current, so a stopped peer is not chosen again.
+constexpr Duration exclusion_duration = 90s;
+/// Half of a map's limit, because a parent stays in it until both halves have a roster.
+constexpr double share_min = 2.0 / witness::rosters_max;
+
+bool is_staying(const RosterMonitor& monitor) { return !monitor.get_roster().is_retiring(); }
+
+bool is_too_large(const ReplicatedState& state, const UserRange& range) {
+  const auto row_count = static_cast<double>(state.get_sessions().size());
+  // Any account can overstate its clients.
+  const double online_count =
+      std::min(static_cast<double>(state.get_pool().get_primary_client_count()), row_count);
+  const double share = get_share(range);
+  return share > share_min && (online_count * share > RosterPlanner::shard_online_max ||
+                               row_count * share > RosterPlanner::shard_rows_max);
+}
+
+bool is_absent_for(const MemberState& member, TimePoint now, Duration duration) {
+  return member.is_absent() && now - member.unanswered_since >= duration;
+}
+
+proto::RosterCommand build_creation(const ReplicatedState& state, const UserRange& range,
+                                    std::span<const MemberOption> members) {
+  proto::RosterCommand command;
+  proto::RosterCreation& creation = *command.mutable_create_roster();
+  creation.set_last_roster_position(state.get_rosters().get_last_roster_position());
+  *creation.mutable_range() = encode_range(range);
+  for (const MemberOption& option : members) {
+    proto::RosterMember& member = *creation.add_members();
+    *member.mutable_key() = as_string_view(option.candidate.key);
+    member.set_user(to_underlying(option.candidate.user));
+    member.set_ipv4_address(option.candidate.address.to_integer());
+  }
+  return command;
+}
+
+std::size_t count_options(std::span<const MemberOption> options, Membership membership) {
+  return std::ranges::count(options, membership, &MemberOption::membership);
+}
+
+bool has_moved_member(const RosterMonitor& monitor) {
+  return !std::ranges::equal(monitor.get_members(), monitor.get_roster().members(),
+                             [](const MemberState& member, const proto::RosterMember& listed) {
+                               return member.address.to_integer() == listed.ipv4_address();
+                             });
+}
+
+std::vector<MemberOption> list_incumbents(TimePoint now, const SupernodePool& pool,
+                                          const RosterMonitor& monitor) {
+  const bool is_urgent = monitor.count_members([&](const MemberState& member) {
+    return is_absent_for(member, now, urgent_absence);
+  }) >= urgent_absent_count;
+  // If most are silent, this replica may be what is cut off.
+  const bool trusts_silence =
+      monitor.count_members(&MemberState::is_absent) * 2 < witness::roster_size;
+  std::vector<MemberOption> options;
+  for (const MemberState& member : monitor.get_members()) {
+    const WitnessCandidate* reported = pool.get_witness_candidates().find_candidate(member.user);
+    const bool has_other_key = reported != nullptr && reported->key != member.key;
+    const bool has_left = is_absent_for(member, now, is_urgent ? urgent_absence : absence_max) &&
+                          (trusts_silence || reported == nullptr || !pool.is_available(*reported));
+    const bool has_failed = has_left || (has_other_key && member.is_absent()) ||
+                            pool.get_listing(member.address) == Listing::evicted;
+    WitnessCandidate candidate =
+        reported != nullptr ? *reported
+                            : WitnessCandidate{.user = member.user,
+                                               .uplink_kbps = UINT32_MAX,
+                                               .uptime = pool.get_observed_uptime(member.user)};
+    candidate.key = member.key;
+    candidate.address = member.address;
+    options.push_back({candidate, has_failed ? Membership::failed : Membership::incumbent});
+  }
+  return options;
+}
+
+}  // namespace
+
+std::vector<UserRange> list_own_ranges(const RosterMonitors& monitors, const RosterMonitor& monitor,
+                                       const std::function<bool(const RosterMonitor&)>& counts) {
+  const UserRange range = get_range(monitor.get_roster());
+  std::vector<UserRange> later_ranges;
+  for (auto later = monitors.upper_bound(monitor.get_roster().position()); later != monitors.end();
+       ++later) {
+    if (const UserRange other = get_range(later->second.get_roster());
+        have_overlap(range, other) && counts(later->second)) {
+      later_ranges.push_back(other);
+    }
+  }
+  return subtract_ranges(range, std::move(later_ranges));
+}
+
+std::optional<proto::RosterCommand> RosterPlanner::plan_change(TimePoint now,
+                                                               const ReplicatedState& state,
+                                                               const RosterMonitors& monitors) {
+  std::erase_if(exclusions_, [&](const auto& exclusion) { return exclusion.second <= now; });
+  const View view{now, state, monitors};
+  const RosterTable& table = state.get_rosters();
+  std::vector<UserRange> taken_ranges = table.get_unsettled_ranges();
+  std::vector<std::pair<const RosterMonitor*, UserRange>> latest_rosters;
+  for (const RosterMonitor& monitor : monitors | std::views::values) {
+    if (table.is_current(monitor.get_roster()) && is_staying(monitor)) {
+      taken_ranges.push_back(get_range(monitor.get_roster()));
+      if (const auto ranges = list_own_ranges(monitors, monitor, is_staying); !ranges.empty()) {
+        latest_rosters.emplace_back(&monitor, ranges.front());
+      }
+    }
+  }
+  if (const auto gaps = subtract_ranges({}, std::move(taken_ranges)); !gaps.empty()) {
+    if (auto command = plan_new_roster(view, gaps.front())) {
+      return command;
+    }
+  }
+  if (latest_rosters.empty()) {
+    return std::nullopt;
+  }
+  // A review sorts all candidates, so each call has one. Every second is of the most urgent roster.
+  const auto count_absent = [](const auto& entry) {
+    return entry.first->count_members(&MemberState::is_absent);
+  };
+  auto entry = std::ranges::max_element(latest_rosters, {}, count_absent);
+  is_urgent_turn_ = !is_urgent_turn_;
+  if (!is_urgent_turn_ || count_absent(*entry) < urgent_absent_count) {
+    entry = std::ranges::find_if(latest_rosters, [&](const auto& other) {
+      return other.first->get_roster().position() > last_reviewed_position_;
+    });
+    entry = entry == latest_rosters.end() ? latest_rosters.begin() : entry;
+    last_reviewed_position_ = entry->first->get_roster().position();
+  }
+  return entry->first->get_roster().renewal_count() == 0
+             ? review_unleased_roster(view, *entry->first)
+             : review_roster(view, *entry->first, entry->second);
+}
+
+std::vector<MemberOption> RosterPlanner::list_options(const View& view, const UserRange& range,
+                                                      const RosterMonitor* predecessor) const {
+  const SupernodePool& pool = view.state.get_pool();
+  absl::flat_hash_set<crypto::PublicKey> used_keys;
+  for (const RosterMonitor& monitor : view.monitors | std::views::values) {
+    if (is_staying(monitor) && view.state.get_rosters().is_current(monitor.get_roster()) &&
+        !have_overlap(get_range(monitor.get_roster()), range)) {
+      for (const MemberState& member : monitor.get_members()) {
+        used_keys.insert(member.key);
+      }
+    }
+  }
+  std::vector<MemberOption> options;
+  if (predecessor != nullptr) {
+    for (const MemberOption& option : list_incumbents(view.now, pool, *predecessor)) {
+      if (used_keys.insert(option.candidate.key).second) {
+        options.push_back(option);
+      }
+    }
+  }
+  for (const WitnessCandidate& candidate : pool.get_witness_candidates().get_candidates()) {
+    if (pool.is_available(candidate) && !used_keys.contains(candidate.key) &&
+        !exclusions_.contains(candidate.user)) {
+      options.push_back({candidate});
+    }
+  }
+  return options;
+}
+
+std::optional<proto::RosterCommand> RosterPlanner::plan_new_roster(const View& view,
+                                                                   UserRange range) {
+  const std::vector<MemberOption> options = list_options(view, range, nullptr);
+  for (std::size_t needed_count = 2 * witness::roster_size;
+       needed_count <= options.size() && is_too_large(view.state, range); needed_count *= 2) {
+    range = get_first_half(range);
+  }
+  const std::vector<MemberOption> members = select_members(options, witness::roster_size);
+  return members.size() == witness::roster_size
+             ? std::optional(build_creation(view.state, range, members))
+             : std::nullopt;
+}
+
+// No member has vouched for it, so it can end at once.
+std::optional<proto::RosterCommand> RosterPlanner::review_unleased_roster(
+    const View& view, const RosterMonitor& monitor) {
+  const auto has_failed = [&](const MemberState& member) {
+    return member.is_absent() || (!monitor.is_signing(member) &&
+                                  view.now - member.table_progress_time > table_progress_timeout);
+  };
+  if (witness::roster_size - monitor.count_members(has_failed) >= witness::fence_quorum) {
+    return std::nullopt;
+  }
+  for (const MemberState& member : monitor.get_members() | std::views::filter(has_failed)) {
+    exclusions_[member.user] = view.now + exclusion_duration;
+  }
+  proto::RosterCommand command;
+  command.set_position(monitor.get_roster().position());
+  command.set_expire_roster(0);
+  return command;
+}
+
+std::optional<proto::RosterCommand> RosterPlanner::review_roster(const View& view,
+                                                                 const RosterMonitor& monitor,
+                                                                 const UserRange& own_range) {
+  const proto::LiveRoster& roster = monitor.get_roster();
+  const Duration age = monitor.get_age(view.now);
+  if (age < replacement_interval ||
+      view.state.get_rosters().list_predecessors(roster).size() >= predecessors_max) {
+    return std::nullopt;
+  }
+  const std::vector<MemberOption> options = list_options(view, own_range, &monitor);
+  const std::vector<MemberOption> members = select_members(options, witness::roster_size);
+  const std::size_t new_count = count_options(members, Membership::none);
+  const std::size_t failed_count = count_options(members, Membership::failed);
+  if (members.size() < witness::roster_size) {
+    return std::nullopt;
+  }
+  if (failed_count >= urgent_absent_count && monitor.count_members([&](const MemberState& member) {
+        return is_absent_for(member, view.now, absence_max);
+      }) >= urgent_absent_count) {
+    // The pool has shrunk. A retirement is possible only while a quorum is left.
+    proto::RosterCommand command;
+    command.set_position(roster.position());
+    command.set_start_retirement(true);
+    return monitor.has_fence_quorum() ? std::optional(command) : std::nullopt;
+  }
+  const bool splits = is_too_large(view.state, own_range) &&
+                      count_options(options, Membership::none) >= 2 * witness::roster_size;
+  const bool is_improved = new_count >= large_improvement_size ||
+                           (age >= improvement_interval &&
+                            (new_count >= small_improvement_size || has_moved_member(monitor)));
+  if (witness::roster_size - failed_count < witness::fence_quorum ||
+      (!splits && !is_improved && own_range == get_range(roster) &&
+       failed_count == count_options(options, Membership::failed))) {
+    return std::nullopt;
+  }
+  for (const MemberOption& option : options) {
+    if (option.membership == Membership::failed) {
+      exclusions_[option.candidate.user] = view.now + exclusion_duration;
+    }
+  }
+  return build_creation(view.state, splits ? get_first_half(own_range) : own_range, members);
+}
+
+}  // namespace cedarline::directory

@@ -1,0 +1,447 @@
+#include "directory/core/roster_service.hpp"
+
+#include <cmath>
+#include <ranges>
+
+#include "directory/core/store_format.hpp"
+#include "protocol/directory/datagram_type.hpp"
+#include "protocol/directory/directive.hpp"
+
+namespace cedarline::directory {
+namespace {
+
+constexpr Duration maintenance_interval = 1s;
+/// The replica at which a login waits runs its fence at once. The others follow one by one.
+constexpr Duration fence_rank_delay = 1s;
+/// The log may lose a command.
+constexpr Duration proposal_interval = 2s;
+/// From a roster's first lease until supernodes have fetched it.
+constexpr Duration publication_time = 10s;
+/// Those that hear of it only from other supernodes take longer.
+constexpr Duration retirement_delay = 2 * publication_time;
+/// Of a predecessor. Any fence quorum then includes a sound member that knows of the successor.
+constexpr std::size_t succession_quorum = witness::permit_quorum;
+/// Their signatures delay the front end's requests by about 2 ms.
+constexpr std::size_t directives_per_call_max = 96;
+
+bool is_usable(TimePoint now, const RosterMonitor& monitor) {
+  return !monitor.get_roster().is_retiring() && monitor.get_lease_age(now) >= publication_time &&
+         monitor.count_signers() >= witness::permit_quorum && monitor.get_remaining_lease(now) > 0s;
+}
+
+// One without a lease ends as soon as a fence is stuck on it.
+bool is_blocking(const RosterMonitor& monitor) {
+  return monitor.get_roster().renewal_count() > 0 && !monitor.has_fence_quorum();
+}
+
+std::uint32_t round_up_to_seconds(Duration duration) {
+  return static_cast<std::uint32_t>(std::chrono::ceil<std::chrono::seconds>(duration).count());
+}
+
+std::uint32_t to_parts_per_million(double share) {
+  return static_cast<std::uint32_t>(std::lround(share * WitnessStatus::whole_ppm));
+}
+
+}  // namespace
+
+RosterService::RosterService(TimePoint now, const crypto::Suite& suite, const Authority& authority,
+                             const ReplicatedState& state, Proposer& proposer, std::uint64_t seed)
+    : suite_(suite),
+      authority_(authority),
+      state_(state),
+      table_(state.get_rosters()),
+      proposer_(proposer),
+      publisher_(suite, authority),
+      nonce_key_(SeededRandom(~seed).draw_bytes<sizeof(crypto::ShortKey)>()),
+      timeout_(now),
+      maintenance_time_(now) {
+  update_monitors(now);
+  for (const UserId user : table_.get_fences() | std::views::keys) {
+    update_fence(now, user);
+  }
+  publisher_.publish_rosters(table_);
+  update_status(now);
+}
+
+bool RosterService::handle_entry(TimePoint now, const RosterEvents& events) {
+  if (events.is_empty()) {
+    return false;
+  }
+  const std::scoped_lock lock(mutex_);
+  if (events.has_roster_change) {
+    update_monitors(now);
+  }
+  for (const auto& [position, proposal_id] : events.renewals) {
+    if (const auto match = monitors_.find(position); match != monitors_.end()) {
+      match->second.handle_renewal(now, proposal_id);
+    }
+  }
+  for (const UserId user : events.fence_users) {
+    update_fence(now, user);
+  }
+  const TimePoint previous_timeout = timeout_;
+  publish_timeout();
+  return timeout_.load() < previous_timeout;
+}
+
+void RosterService::update_monitors(TimePoint now) {
+  std::erase_if(monitors_, [&](const auto& entry) {
+    if (table_.get_rosters().contains(entry.first)) {
+      return false;
+    }
+    // It may have been the last roster that a fence waited for.
+    const UserRange range = get_range(entry.second.get_roster());
+    for (auto fence = table_.get_fences().lower_bound(range.first);
+         fence != table_.get_fences().end() && range.contains(fence->first); ++fence) {
+      fence_checks_.emplace(now, fence->first);
+    }
+    return true;
+  });
+  for (const auto& [position, roster] : table_.get_rosters()) {
+    wire::Writer input;
+    const std::uint64_t first_nonce =
+        crypto::compute_short_tag(nonce_key_, input.write(position).get_view()) >> 1;
+    const auto [entry, is_new] = monitors_.try_emplace(position, now, table_, roster, first_nonce);
+    if (!is_new) {
+      entry->second.update_roster(now, table_);
+    }
+  }
+}
+
+void RosterService::update_fence(TimePoint now, UserId user) {
+  const Fence* fence = table_.find_fence(user);
+  for (const proto::LiveRoster* roster : table_.list_covering_rosters(user)) {
+    FenceRunner& runner = monitors_.at(roster->position()).get_fences();
+    if (fence != nullptr && roster->position() < fence->position) {
+      const std::uint32_t rank = state_.get_replica_rank(to_underlying(user));
+      runner.add_fence(now + (rank + 1) * fence_rank_delay, user, *fence);
+    } else {
+      runner.erase_fence(user);
+    }
+  }
+}
+
+bool RosterService::try_handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram,
+                                        Transport& transport) {
+  if (const auto header = wire::parse_header(datagram);
+      header && header->family == wire::Family::witness) {
+    const auto reply = publisher_.answer_query(datagram);
+    if (reply) {
+      transport.send(source, reply->get_view());
+    }
+    return reply.has_value();
+  }
+  const auto report = parse_witness_report(datagram);
+  if (!report) {
+    return false;
+  }
+  std::unique_lock lock(mutex_);
+  auto monitor = monitors_.find(report->roster_position());
+  const auto key =
+      monitor == monitors_.end() ? std::nullopt : monitor->second.find_reporter_key(*report);
+  lock.unlock();
+  if (!key || !is_witness_report_signed(suite_, *key, datagram)) {
+    return true;
+  }
+  lock.lock();
+  if (monitor = monitors_.find(report->roster_position()); monitor != monitors_.end()) {
+    for (const UserId user : monitor->second.handle_report(now, *report)) {
+      fence_checks_.emplace(now, user);
+      lower_timeout(now);
+    }
+    lower_timeout(monitor->second.poll_timeout());
+  }
+  return true;
+}
+
+void RosterService::handle_timeout(TimePoint now, Transport& transport, bool is_serving) {
+  if (now < timeout_.load()) {
+    return;
+  }
+  std::vector<OutgoingDirective> directives;
+  {
+    const auto state_lock = state_.lock_for_reading();
+    const std::scoped_lock lock(mutex_);
+    if (!is_serving) {
+      timeout_ = now + maintenance_interval;
+      status_ = {};
+      return;
+    }
+    propose_fence_ends(now);
+    if (now >= maintenance_time_) {
+      maintenance_time_ = now + maintenance_interval;
+      maintain_rosters(now);
+    }
+    for (auto& [position, monitor] : monitors_) {
+      if (monitor.poll_timeout() <= now && directives.size() < directives_per_call_max) {
+        monitor.poll_directives(now, {state_, state_.get_replica_rank(position), page_limiter_},
+                                directives);
+      }
+    }
+    publish_timeout();
+  }
+  const crypto::SigningKeyPair& keys = authority_.get_keys().generations.front().ticket_keys;
+  for (OutgoingDirective& outgoing : directives) {
+    transport.send({outgoing.address}, encode_directive(suite_, keys, outgoing.member_key,
+                                                        std::move(outgoing.directive))
+                                           .get_view());
+  }
+}
+
+// The table may be one entry ahead of the monitors. A fence without a run is unfinished.
+RosterService::FenceProgress RosterService::get_progress(UserId user, const Fence& fence) const {
+  FenceProgress total{.is_finished = table_.is_settled(user)};
+  for (const proto::LiveRoster* roster : table_.list_covering_rosters(user, fence.position)) {
+    const auto monitor = monitors_.find(roster->position());
+    const FenceRunner::Progress progress =
+        monitor == monitors_.end() ? FenceRunner::Progress{}
+                                   : monitor->second.get_fences().get_progress(user, fence);
+    total.is_finished &= progress.is_finished;
+    total.end_time = std::max(total.end_time, progress.end_time.value_or(TimePoint::min()));
+    total.parties.insert(total.parties.end(), progress.parties.begin(), progress.parties.end());
+  }
+  std::ranges::sort(total.parties);
+  total.parties.erase(std::ranges::unique(total.parties).begin(), total.parties.end());
+  return total;
+}
+
+std::optional<Duration> RosterService::find_blocked_time(TimePoint now, UserId user,
+                                                         bool is_first_login) const {
+  if (table_.get_last_roster_position() == 0) {
+    return std::nullopt;
+  }
+  const std::scoped_lock lock(mutex_);
+  return find_wait_before(now, user, is_first_login ? 0 : UINT64_MAX);
+}
+
+std::optional<Duration> RosterService::find_wait_before(TimePoint now, UserId user,
+                                                        std::uint64_t position) const {
+  if (!table_.is_settled(user)) {
+    // The handover usually ends it within one witness wait.
+    const Duration wait = state_.get_lease_timers().get_history_wait(now);
+    return std::min(wait, std::max<Duration>(witness::lease_wait - wait, maintenance_interval));
+  }
+  std::optional<Duration> wait;
+  for (const proto::LiveRoster* roster : table_.list_covering_rosters(user, position)) {
+    if (const auto monitor = monitors_.find(roster->position());
+        monitor != monitors_.end() && is_blocking(monitor->second)) {
+      wait = std::max(
+          wait, std::optional(state_.get_lease_timers().get_roster_wait(now, roster->position())));
+    }
+  }
+  return wait;
+}
+
+FenceStatus RosterService::request_fence(TimePoint now, UserId user) {
+  const Fence* fence = table_.find_fence(user);
+  if (fence == nullptr) {
+    return {.is_finished = true};
+  }
+  const std::scoped_lock lock(mutex_);
+  for (const proto::LiveRoster* roster : table_.list_covering_rosters(user, fence->position)) {
+    if (const auto monitor = monitors_.find(roster->position()); monitor != monitors_.end()) {
+      monitor->second.get_fences().expedite_fence(now, user);
+      lower_timeout(monitor->second.get_fences().poll_timeout());
+    }
+  }
+  const FenceProgress progress = get_progress(user, *fence);
+  if (progress.is_finished) {
+    // The acknowledgements are what makes it safe, so only the parties' notices need the log.
+    return {.is_finished = progress.parties.empty()};
+  }
+  return {.remaining_time = progress.end_time > now
+                                ? progress.end_time - now
+                                : find_wait_before(now, user, fence->position).value_or(0s)};
+}
+
+void RosterService::propose_fence_ends(TimePoint now) {
+  while (!fence_checks_.empty() && fence_checks_.begin()->first <= now) {
+    const UserId user = fence_checks_.extract(fence_checks_.begin()).value().second;
+    const Fence* fence = table_.find_fence(user);
+    if (fence == nullptr) {
+      continue;
+    }
+    if (const FenceProgress progress = get_progress(user, *fence); progress.is_finished) {
+      proto::RosterCommand command;
+      command.set_position(fence->position);
+      command.mutable_end_fence()->set_user(to_underlying(user));
+      for (const UserId party : progress.parties) {
+        command.mutable_end_fence()->add_parties(to_underlying(party));
+      }
+      propose_command(now, std::move(command));
+      fence_checks_.emplace(now + proposal_interval, user);
+    }
+  }
+}
+
+void RosterService::propose_command(TimePoint now, proto::RosterCommand command) {
+  if (proposer_.is_full()) {
+    return;
+  }
+  command.set_history_number(table_.get_history_number());
+  proposer_.add_commands(now, encode_roster_command(std::move(command)));
+}
+
+void RosterService::maintain_rosters(TimePoint now) {
+  publisher_.publish_rosters(table_);
+  update_status(now);
+  const auto has_position = [](const auto& left, const auto& right) {
+    return left.first == right.first;
+  };
+  if (!proposer_.has_recent_commit(now) ||
+      !std::ranges::equal(monitors_, table_.get_rosters(), has_position)) {
+    return;
+  }
+  if (!table_.get_unsettled_ranges().empty() &&
+      state_.get_lease_timers().get_history_wait(now) == 0s) {
+    proto::RosterCommand command;
+    command.set_end_history_wait(true);
+    propose_command(now, std::move(command));
+  }
+  for (auto& [position, monitor] : monitors_) {
+    if (auto command = table_.is_current(monitor.get_roster()) ? find_roster_command(now, monitor)
+                                                               : find_handover_command(monitor)) {
+      command->set_position(position);
+      propose_command(now, *std::move(command));
+    }
+  }
+  if (state_.get_replica_rank(0) == 0) {
+    if (auto command = planner_.plan_change(now, state_, monitors_)) {
+      propose_command(now, *std::move(command));
+    }
+  }
+}
+
+// The timer and the renewal count that an expiry names are read under one lock.
+std::optional<proto::RosterCommand> RosterService::find_roster_command(TimePoint now,
+                                                                       RosterMonitor& monitor) {
+  const proto::LiveRoster& roster = table_.get_rosters().at(monitor.get_roster().position());
+  const auto has_leases = [&](const RosterMonitor& successor) {
+    return !successor.get_roster().is_retiring() &&
+           successor.get_lease_age(now) >= retirement_delay &&
+           successor.count_vouchers(now) >= witness::fence_quorum;
+  };
+  proto::RosterCommand command;
+  if (state_.get_lease_timers().get_roster_wait(now, roster.position()) == 0s ||
+      (roster.renewal_count() == 0 && monitor.get_fences().has_unanswered_fence())) {
+    command.set_expire_roster(roster.renewal_count());
+  } else if (roster.is_retiring()) {
+    if (monitor.count_members(&MemberState::has_retired) < witness::fence_quorum) {
+      return std::nullopt;
+    }
+    command.set_end_roster(true);
+  } else if (list_own_ranges(monitors_, monitor, has_leases).empty()) {
+    command.set_start_retirement(true);
+  } else if ((roster.renewal_count() > 0 || announce_succession(now, monitor)) &&
+             monitor.needs_renewal(now, state_.get_replica_rank(roster.position()))) {
+    *command.mutable_renew_lease() = monitor.prepare_renewal(now);
+  } else {
+    return std::nullopt;
+  }
+  return command;
+}
+
+// A later history may take a predecessor whose members know of no successor for the last roster.
+bool RosterService::announce_succession(TimePoint now, const RosterMonitor& successor) {
+  // An announcement cannot be withdrawn, so it waits until the successor can get its lease.
+  if (successor.count_signers() < witness::fence_quorum) {
+    return false;
+  }
+  bool is_known = true;
+  for (const proto::LiveRoster* roster : table_.list_predecessors(successor.get_roster())) {
+    RosterMonitor& predecessor = monitors_.at(roster->position());
+    predecessor.announce_successor(now);
+    is_known &= roster->is_succession_known() ||
+                predecessor.count_members(&MemberState::has_successor) >= succession_quorum;
+  }
+  return is_known;
+}
+
+std::optional<proto::RosterCommand> RosterService::find_handover_command(
+    const RosterMonitor& monitor) const {
+  const std::size_t voucher_count = monitor.count_members([](const MemberState& member) {
+    return member.attests_last && member.had_lease_at_retirement;
+  });
+  const bool is_last = monitor.count_members(&MemberState::attests_last) >= witness::fence_quorum &&
+                       voucher_count >= witness::voucher_quorum;
+  proto::RosterCommand command;
+  if (is_last && table_.list_predecessors(monitor.get_roster()).empty()) {
+    command.set_end_last_roster(true);
+  } else if (!is_last &&
+             monitor.count_members(&MemberState::has_retired) >= witness::fence_quorum &&
+             monitor.count_members([](const MemberState& member) {
+               return member.has_retired && !member.attests_last;
+             }) > witness::faulty_members_max) {
+    command.set_end_roster(true);
+  } else {
+    return std::nullopt;
+  }
+  return command;
+}
+
+std::vector<proto::RosterCommand> RosterService::build_wait_overrides() const {
+  const std::scoped_lock lock(mutex_);
+  std::vector<proto::RosterCommand> commands;
+  if (!table_.get_unsettled_ranges().empty()) {
+    commands.emplace_back().set_end_history_wait(true);
+  }
+  for (const auto& [position, monitor] : monitors_) {
+    if (table_.is_current(monitor.get_roster()) && is_blocking(monitor)) {
+      proto::RosterCommand& command = commands.emplace_back();
+      command.set_position(position);
+      command.set_end_roster(true);
+    }
+  }
+  for (proto::RosterCommand& command : commands) {
+    command.set_history_number(table_.get_history_number());
+  }
+  return commands;
+}
+
+void RosterService::update_status(TimePoint now) {
+  const LeaseTimers& timers = state_.get_lease_timers();
+  std::vector<UserRange> covered_ranges;
+  std::vector<UserRange> blocked_ranges = table_.get_unsettled_ranges();
+  Duration wait = blocked_ranges.empty() ? 0s : timers.get_history_wait(now);
+  std::optional<Duration> lease;
+  const auto counts = std::bind_front(is_usable, now);
+  for (const auto& [position, monitor] : monitors_) {
+    if (!table_.is_current(monitor.get_roster())) {
+      continue;
+    }
+    if (is_usable(now, monitor) && !list_own_ranges(monitors_, monitor, counts).empty()) {
+      covered_ranges.push_back(get_range(monitor.get_roster()));
+      lease = std::min(lease.value_or(Duration::max()), monitor.get_remaining_lease(now));
+    }
+    if (is_blocking(monitor)) {
+      blocked_ranges.push_back(get_range(monitor.get_roster()));
+      wait = std::max(wait, timers.get_roster_wait(now, position));
+    }
+  }
+  status_ = {.coverage_ppm = to_parts_per_million(get_covered_share(std::move(covered_ranges))),
+             .lease_remaining_s = round_up_to_seconds(lease.value_or(0s)),
+             .blocked_ppm = to_parts_per_million(get_covered_share(std::move(blocked_ranges))),
+             .blocked_remaining_s = round_up_to_seconds(wait),
+             .roster_count = static_cast<std::uint32_t>(table_.get_rosters().size()),
+             .fence_count = static_cast<std::uint32_t>(table_.get_fences().size())};
+}
+
+WitnessStatus RosterService::get_status() const {
+  const std::scoped_lock lock(mutex_);
+  return status_;
+}
+
+void RosterService::lower_timeout(TimePoint time) { timeout_ = std::min(timeout_.load(), time); }
+
+void RosterService::publish_timeout() {
+  TimePoint timeout = maintenance_time_;
+  if (!fence_checks_.empty()) {
+    timeout = std::min(timeout, fence_checks_.begin()->first);
+  }
+  for (const RosterMonitor& monitor : monitors_ | std::views::values) {
+    timeout = std::min(timeout, monitor.poll_timeout());
+  }
+  timeout_ = timeout;
+}
+
+}  // namespace cedarline::directory
