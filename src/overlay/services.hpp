@@ -43,6 +43,8 @@ struct PoolSample {
   std::optional<directory::AuditOrder> audit_order;
   std::vector<directory::Listing> listings;
   bool is_evicted = false;
+  /// witness::RosterMap::get_digest of the published rosters. Only in reply to report_role.
+  std::uint64_t roster_digest = 0;
 };
 
 /// In a larger pool, which one sample cannot list, peers have partners for the reachability test.
@@ -88,6 +90,9 @@ struct RoleReport {
   std::uint64_t address_token = 0;
   /// If not 0, it asks the replica for a dial-back.
   std::uint64_t dial_back_nonce = 0;
+  /// Set if this peer can be a witness.
+  std::optional<crypto::PublicKey> witness_key;
+  std::uint32_t uplink_kbps = 0;
 };
 
 /// Encrypts one user's presence. Only that user, and mutual contacts that the user does not block,

@@ -1,0 +1,1 @@
+cedarline_add_library(cedarline_witness_client cedarline_overlay cedarline_witness_protocol)

@@ -1,0 +1,47 @@
+// The datagrams between a supernode and a witness. They need no link, so a witness that has just
+// restarted answers in one round trip. No answer is larger than its request.
+#pragma once
+
+#include "crypto/ticket.hpp"
+#include "protocol/witness/permit.hpp"
+
+namespace cedarline::witness {
+
+/// Shows that the holder of a ticket has asked a question, whose list version is thus its own.
+struct TicketProof {
+  crypto::Ticket ticket;
+  crypto::Signature signature{};
+};
+
+TicketProof sign_ticket_proof(const crypto::Suite& suite, const crypto::SigningKeyPair& keys,
+                              const crypto::Ticket& ticket, const Question& question);
+bool verify_ticket_proof(const crypto::Suite& suite, std::span<const crypto::PublicKey> ticket_keys,
+                         const TicketProof& proof, const Question& question);
+
+struct Inquiry {
+  Question question;
+  /// Set exactly for Purpose::confirmation.
+  std::optional<TicketProof> proof;
+};
+
+void write_inquiry(wire::Writer& writer, const Inquiry& inquiry);
+std::optional<Inquiry> read_inquiry(wire::Reader& reader);
+
+struct WitnessRequest {
+  /// The answer repeats it.
+  std::uint64_t token = 0;
+  RosterId roster;
+  Inquiry inquiry;
+};
+
+struct WitnessAnswer {
+  std::uint64_t token = 0;
+  Attestation attestation;
+};
+
+wire::Writer encode_witness_request(const WitnessRequest& request);
+std::optional<WitnessRequest> parse_witness_request(ByteView datagram);
+wire::Writer encode_witness_answer(const WitnessAnswer& answer);
+std::optional<WitnessAnswer> parse_witness_answer(ByteView datagram);
+
+}  // namespace cedarline::witness

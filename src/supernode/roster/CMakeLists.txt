@@ -1,0 +1,1 @@
+cedarline_add_library(cedarline_supernode_roster cedarline_witness)

@@ -1,0 +1,100 @@
+#include "supernode/roster/witness_host.hpp"
+
+#include "base/backoff.hpp"
+
+namespace cedarline::supernode {
+namespace {
+
+constexpr Duration urgent_gossip_interval = 2s;
+constexpr Duration supernode_gossip_interval = 10s;
+constexpr Duration candidate_gossip_interval = 30s;
+/// Each announcement goes to one supernode, which may fail before it has passed the change on.
+constexpr Backoff announcement_backoff{1s, 10min};
+
+}  // namespace
+
+WitnessHost::WitnessHost(TimePoint now, overlay::Context& context,
+                         RosterGossip::PartnerSampler sample_partner)
+    : context_(context),
+      witness_(now, context, context.config.network, context.drops),
+      cache_(context),
+      gossip_(context, cache_, std::move(sample_partner)) {}
+
+bool WitnessHost::is_own_datagram(ByteView datagram) {
+  const auto header = wire::parse_header(datagram);
+  return header && (header->family == wire::Family::witness || witness::Witness::is_request(datagram));
+}
+
+void WitnessHost::handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram) {
+  if (witness::Witness::is_request(datagram)) {
+    witness_.handle_datagram(now, source, datagram);
+  } else if (witness::open_datagram(datagram, witness::DatagramType::roster_reply)) {
+    gossip_.handle_directory_reply(now, datagram);
+  } else if (gatherer_) {
+    gatherer_->handle_answer(now, datagram);
+  }
+}
+
+void WitnessHost::handle_sample(TimePoint now, const overlay::PoolSample& sample) {
+  listed_address_ = sample.observed_address;
+  directory_digest_ = sample.roster_digest;
+  witness_.handle_directory_contact(now);
+  if (gatherer_) {
+    gossip_.handle_directory_digest(now, sample.roster_digest, sample.supernode_count);
+  }
+}
+
+void WitnessHost::handle_tick(TimePoint now, const Standing& standing) {
+  const bool is_usable = standing.is_reachable || standing.is_serving;
+  offered_key_ = is_usable ? witness_.offer_key(now) : std::nullopt;
+  if (!standing.is_serving) {
+    gatherer_.reset();
+  } else if (gatherer_) {
+    gatherer_->erase_expired_polls(now);
+  } else {
+    gatherer_.emplace(context_, cache_, gossip_);
+  }
+  const bool is_empty = cache_.get_rosters().get_digest() == 0;
+  const bool has_none_published = standing.has_directory && directory_digest_ == 0;
+  // A supernode's role reports are frequent enough to tell it of the first roster.
+  if (standing.is_serving && !(is_empty && has_none_published)) {
+    gossip_.exchange_summaries(now, is_empty ? urgent_gossip_interval : supernode_gossip_interval);
+  } else if (!standing.is_serving && (is_usable || witness_.is_member())) {
+    gossip_.exchange_summaries(
+        now, witness_.is_member() ? supernode_gossip_interval : candidate_gossip_interval);
+  }
+  gossip_.query_directory(now);
+  if (witness_.is_member()) {
+    announce_address(now, standing);
+  }
+  cache_.store_changes();
+}
+
+void WitnessHost::announce_address(TimePoint now, const Standing& standing) {
+  const crypto::SigningKeyPair& keys = witness_.get_keys();
+  const witness::MemberId id = witness::compute_member_id(context_.suite, keys.public_key);
+  const auto member = cache_.find_member(id);
+  if (!member) {
+    return;
+  }
+  // The directory's answer may be minutes old, so the partners' comes first.
+  Address address = context_.config.advertised_address;
+  if (address == Address{}) {
+    address = gossip_.get_observed_address().value_or(standing.has_directory ? listed_address_
+                                                                             : Address{});
+  }
+  const witness::AddressChange* change = cache_.find_change(id);
+  if (address != Address{} && address != cache_.get_address(*member) &&
+      cache_.add_change(witness::sign_address_change(
+          context_.suite, keys, change != nullptr ? change->sequence + 1 : 1, address))) {
+    announcement_time_ = now;
+    announcement_count_ = 0;
+  }
+  change = cache_.find_change(id);
+  if (change != nullptr && now >= announcement_time_) {
+    announcement_time_ = now + announcement_backoff.get_limit(announcement_count_++);
+    gossip_.announce_change(now, *change);
+  }
+}
+
+}  // namespace cedarline::supernode

@@ -1,0 +1,50 @@
+// An eligible peer's part in calls without the directory: it is a witness if the directory chooses
+// it, caches all rosters so that it can serve at any time, and gathers evidence while it serves.
+#pragma once
+
+#include "overlay/services.hpp"
+#include "supernode/roster/evidence_gatherer.hpp"
+#include "witness/witness.hpp"
+
+namespace cedarline::supernode {
+
+class WitnessHost {
+ public:
+  struct Standing {
+    bool is_reachable = false;
+    bool is_serving = false;
+    /// The directory has answered the last role report.
+    bool has_directory = false;
+  };
+
+  WitnessHost(TimePoint now, overlay::Context& context, RosterGossip::PartnerSampler sample_partner);
+
+  /// Returns whether `datagram` is one that handle_datagram takes.
+  static bool is_own_datagram(ByteView datagram);
+  void handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram);
+
+  /// Call every few seconds, and every second while serving.
+  void handle_tick(TimePoint now, const Standing& standing);
+  void handle_sample(TimePoint now, const overlay::PoolSample& sample);
+
+  /// Returns the key for a role report, unless this peer cannot be a witness.
+  const std::optional<crypto::PublicKey>& get_offered_key() const { return offered_key_; }
+
+ private:
+  void announce_address(TimePoint now, const Standing& standing);
+
+  overlay::Context& context_;
+  witness::Witness witness_;
+  RosterCache cache_;
+  RosterGossip gossip_;
+  /// Only while serving.
+  std::optional<EvidenceGatherer> gatherer_;
+  std::optional<crypto::PublicKey> offered_key_;
+  /// From the directory's last answer.
+  Address listed_address_;
+  std::uint64_t directory_digest_ = 0;
+  TimePoint announcement_time_ = TimePoint::min();
+  int announcement_count_ = 0;
+};
+
+}  // namespace cedarline::supernode

@@ -1,0 +1,134 @@
+#include "witness/floor_table.hpp"
+
+#include "base/epoch.hpp"
+
+namespace cedarline::witness {
+namespace {
+
+std::uint32_t get_key_prefix(const crypto::TicketClaims& claims) {
+  return wire::Reader(claims.signing_key).read<std::uint32_t>();
+}
+
+template <typename Value>
+void append_entry(std::string& field, const std::pair<const UserId, Value>& entry) {
+  field += as_string_view(wire::Writer().write(entry.first, entry.second).get_view());
+}
+
+template <typename Value>
+bool visit_entries(std::string_view field, const auto& visitor) {
+  wire::Reader reader(as_byte_view(field));
+  while (reader.get_remaining_size() >= sizeof(UserId) + sizeof(Value)) {
+    const auto user = reader.read<UserId>();
+    visitor(user, reader.read<Value>());
+  }
+  return reader.is_complete();
+}
+
+}  // namespace
+
+bool FloorTable::raise_floor(UserId user, std::uint32_t login_epoch) {
+  std::uint32_t& floor = floors_[user];
+  if (login_epoch <= floor) {
+    return false;
+  }
+  floor = login_epoch;
+  mark_changed(user);
+  return true;
+}
+
+bool FloorTable::is_current(const link::SessionId& session) const {
+  const auto entry = floors_.find(session.user);
+  const std::uint32_t floor = entry == floors_.end() ? 0 : entry->second;
+  const std::uint32_t login_epoch = get_login_epoch(session.epoch);
+  // A login of an earlier history that exceeds the floor is one that `restore` has lost.
+  const bool passes_floor = login_epoch > history_ ? login_epoch >= floor : login_epoch == floor;
+  const auto process = processes_.find(session.user);
+  return passes_floor && (process == processes_.end() || session.epoch >= process->second.epoch);
+}
+
+bool FloorTable::is_list_outdated(const link::SessionId& session,
+                                  std::uint32_t list_version) const {
+  const auto process = processes_.find(session.user);
+  return process != processes_.end() &&
+         get_login_epoch(process->second.epoch) == get_login_epoch(session.epoch) &&
+         process->second.list_version > list_version;
+}
+
+bool FloorTable::has_other_process(const crypto::TicketClaims& claims) const {
+  const auto process = processes_.find(claims.user);
+  return process != processes_.end() && process->second.epoch == claims.epoch &&
+         process->second.key_prefix != get_key_prefix(claims);
+}
+
+bool FloorTable::record_process(const crypto::TicketClaims& claims, std::uint32_t list_version) {
+  if (is_list_outdated({claims.user, claims.epoch}, list_version)) {
+    list_version = processes_.at(claims.user).list_version;
+  }
+  return raise_process(claims.user, {claims.epoch, list_version, get_key_prefix(claims)});
+}
+
+bool FloorTable::raise_process(UserId user, const ProcessRecord& record) {
+  ProcessRecord& current = processes_[user];
+  if (record <= current) {
+    return false;
+  }
+  current = record;
+  mark_changed(user);
+  return true;
+}
+
+void FloorTable::mark_changed(UserId user) {
+  if (changed_users_.size() < changed_users_max) {
+    changed_users_.insert(user);
+  } else {
+    needs_snapshot_ = true;
+  }
+}
+
+void FloorTable::erase_users(const std::function<bool(UserId)>& predicate) {
+  const auto matches = [&](const auto& entry) { return predicate(entry.first); };
+  const std::size_t erased_count =
+      absl::erase_if(floors_, matches) + absl::erase_if(processes_, matches);
+  needs_snapshot_ |= erased_count > 0;
+}
+
+void FloorTable::write_changes(proto::StoredState& record) const {
+  for (const UserId user : changed_users_) {
+    if (const auto entry = floors_.find(user); entry != floors_.end()) {
+      append_entry(*record.mutable_floors(), *entry);
+    }
+    if (const auto entry = processes_.find(user); entry != processes_.end()) {
+      append_entry(*record.mutable_processes(), *entry);
+    }
+  }
+}
+
+void FloorTable::write_snapshot(proto::StoredState& record) {
+  record.mutable_floors()->reserve(floors_.size() * (sizeof(UserId) + sizeof(std::uint32_t)));
+  for (const auto& entry : floors_) {
+    append_entry(*record.mutable_floors(), entry);
+  }
+  for (const auto& entry : processes_) {
+    append_entry(*record.mutable_processes(), entry);
+  }
+  changed_users_.clear();
+  needs_snapshot_ = false;
+}
+
+bool FloorTable::merge_record(const proto::StoredState& record, bool is_snapshot) {
+  if (record.table_history() != history_) {
+    *this = FloorTable(record.table_history());
+  }
+  const bool is_valid =
+      visit_entries<std::uint32_t>(record.floors(),
+                                   std::bind_front(&FloorTable::raise_floor, this)) &&
+      visit_entries<ProcessRecord>(record.processes(),
+                                   std::bind_front(&FloorTable::raise_process, this));
+  if (is_snapshot) {
+    changed_users_.clear();
+    needs_snapshot_ = false;
+  }
+  return is_valid;
+}
+
+}  // namespace cedarline::witness

@@ -1,0 +1,66 @@
+// What a witness knows of each user in one history. Every value only rises.
+#pragma once
+
+#include <functional>
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include "crypto/ticket.hpp"
+#include "protocol/witness/permit.hpp"
+#include "witness/state.pb.h"
+
+namespace cedarline::witness {
+
+class FloorTable {
+ public:
+  /// With more changed users, the next write is a snapshot.
+  static constexpr std::size_t changed_users_max = 2048;
+
+  explicit FloorTable(std::uint32_t history = 0) : history_(history) {}
+
+  std::uint32_t get_history() const { return history_; }
+
+  /// Returns whether the floor has risen.
+  bool raise_floor(UserId user, std::uint32_t login_epoch);
+
+  /// Returns whether `session` passes the user's floor, and no later process has been confirmed.
+  bool is_current(const link::SessionId& session) const;
+  /// Returns whether the login of `session` has confirmed a later list version.
+  bool is_list_outdated(const link::SessionId& session, std::uint32_t list_version) const;
+
+  /// Returns whether another process has been confirmed with the same epoch.
+  bool has_other_process(const crypto::TicketClaims& claims) const;
+  /// Returns whether the record has changed.
+  bool record_process(const crypto::TicketClaims& claims, std::uint32_t list_version);
+
+  void erase_users(const std::function<bool(UserId)>& predicate);
+
+  bool needs_snapshot() const { return needs_snapshot_; }
+  /// Writes the users that have changed since the last snapshot.
+  void write_changes(proto::StoredState& record) const;
+  void write_snapshot(proto::StoredState& record);
+  /// Merges by maximum. Returns false for a malformed record.
+  bool merge_record(const proto::StoredState& record, bool is_snapshot);
+
+ private:
+  struct ProcessRecord {
+    Epoch epoch{};
+    std::uint32_t list_version = 0;
+    /// The first bytes of the ticket's signing key.
+    std::uint32_t key_prefix = 0;
+    auto operator<=>(const ProcessRecord&) const = default;
+  };
+
+  bool raise_process(UserId user, const ProcessRecord& record);
+  void mark_changed(UserId user);
+
+  std::uint32_t history_;
+  absl::btree_map<UserId, std::uint32_t> floors_;
+  absl::btree_map<UserId, ProcessRecord> processes_;
+  /// Incomplete while needs_snapshot_ is set.
+  absl::btree_set<UserId> changed_users_;
+  bool needs_snapshot_ = false;
+};
+
+}  // namespace cedarline::witness

@@ -1,0 +1,268 @@
+#include "witness/witness.hpp"
+
+#include "protocol/directory/datagram_type.hpp"
+#include "protocol/witness/datagram_type.hpp"
+
+namespace cedarline::witness {
+namespace {
+
+using directory::proto::Directive;
+
+/// A full shard asks about 28 times a second. At this limit a witness sends 440 kbit/s.
+constexpr Rate permit_rate{.units_per_second = 400, .burst_units = 800};
+/// A storm that restarts 30% of a full shard in 20 minutes needs 25 a second.
+constexpr Rate confirmation_rate{.units_per_second = 200, .burst_units = 800};
+// No entry leaves the log before its wait has ended.
+static_assert(2 * (permit_rate.burst_units +
+                   permit_rate.units_per_second * to_seconds(witness_wait)) <
+              PermitLog::generation_size);
+
+/// Between two contacts that are further apart, the directory may have been down.
+constexpr Duration contact_gap_max = 2min;
+
+}  // namespace
+
+Witness::Witness(TimePoint start_time, const overlay::Environment& environment,
+                 const overlay::NetworkConfig& network, DropCounters& drops)
+    : environment_(environment),
+      network_(network),
+      drops_(drops),
+      store_(environment),
+      start_time_(start_time) {}
+
+std::optional<crypto::PublicKey> Witness::offer_key(TimePoint now) {
+  if (!store_.is_writable()) {
+    store_.sync_changes(now, [] {});
+  }
+  return store_.is_writable() ? std::optional(get_keys().public_key) : std::nullopt;
+}
+
+void Witness::handle_directory_contact(TimePoint now) {
+  const Duration gap = now - std::exchange(directory_contact_time_, now).value_or(now);
+  if (store_.get_state().add_silence(std::min(gap, contact_gap_max))) {
+    store_.mark_changed();
+    store_.sync_changes(now, [] {});
+  }
+}
+
+bool Witness::is_request(ByteView datagram) {
+  return directory::has_type(datagram, directory::DatagramType::directive) ||
+         open_datagram(datagram, DatagramType::permit_request) ||
+         open_datagram(datagram, DatagramType::confirmation_request);
+}
+
+void Witness::handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram) {
+  if (const auto request = parse_witness_request(datagram)) {
+    handle_request(now, source, *request);
+  } else if (!directory::has_type(datagram, directory::DatagramType::directive)) {
+    ++drops_.malformed;
+  } else if (const auto directive = directory::verify_directive(
+                 environment_.suite, network_.ticket_keys, get_keys().public_key, datagram)) {
+    handle_directive(now, source, datagram.size(), *directive);
+  } else {
+    ++drops_.unauthenticated;
+  }
+}
+
+void Witness::handle_directive(TimePoint now, const Endpoint& source, std::size_t datagram_size,
+                               const Directive& directive) {
+  WitnessState& state = store_.get_state();
+  const RosterId id{directive.history_number(), directive.roster_position()};
+  Membership* membership = state.find_membership(id);
+  if (membership == nullptr) {
+    membership =
+        state.add_membership(id, {UserId{directive.first_user()}, UserId{directive.last_user()}});
+    if (membership == nullptr) {
+      return;
+    }
+    store_.mark_changed();
+  }
+  apply_flags(*membership, directive);
+  if (state.is_active(id, *membership)) {
+    const bool was_loaded = state.is_loaded(id, *membership);
+    membership->lease.handle_renewal(directive.lease_nonce());
+    raise_floors(directive.fences());
+    if (directive.has_page()) {
+      apply_page(*membership, directive.page());
+    } else if (directive.has_update()) {
+      apply_update(*membership, directive.update());
+    }
+    // A page may have raised the floor of a fence already, and pages are not synced one by one.
+    if (directive.has_fences() || state.is_loaded(id, *membership) != was_loaded) {
+      store_.mark_changed();
+    }
+  }
+  const wire::Writer report = directory::encode_witness_report(
+      environment_.suite, get_keys(), build_report(now, id, *membership, directive));
+  // Anyone who has seen the directive can repeat it from a forged source.
+  if (report.size() <= datagram_size) {
+    store_.sync_changes(now, [this, source, datagram = to_bytes(report.get_view())] {
+      environment_.transport.send_in_class(source, datagram, TrafficClass::call_setup);
+    });
+  }
+}
+
+void Witness::apply_flags(Membership& membership, const Directive& directive) {
+  membership.silence_duration = {};
+  if (directive.has_successor() && !std::exchange(membership.has_successor, true)) {
+    store_.mark_changed();
+  }
+  if (directive.retirement_mark() != 0 && membership.retirement_mark == 0) {
+    store_.get_state().retire_membership(membership, directive.retirement_mark());
+    store_.mark_changed();
+  }
+}
+
+void Witness::apply_page(Membership& membership, const directory::proto::TablePage& page) {
+  raise_floors(page.floors());
+  const UserRange range{UserId{page.first_user()}, UserId{page.last_user()}};
+  if (!membership.download && membership.table_position < page.position()) {
+    membership.download.emplace(membership.range);
+  }
+  if (const auto position = membership.download
+                                ? membership.download->add_page(range, page.position())
+                                : std::nullopt) {
+    membership.table_position = std::max(membership.table_position, position);
+    membership.download.reset();
+    store_.mark_changed();
+  }
+}
+
+void Witness::apply_update(Membership& membership, const directory::proto::TableUpdate& update) {
+  raise_floors(update.floors());
+  if (membership.table_position >= update.previous_position()) {
+    membership.table_position = std::max(*membership.table_position, update.position());
+  }
+  if (update.floors().users_size() > 0) {
+    store_.mark_changed();
+  }
+}
+
+void Witness::raise_floors(const directory::proto::Floors& floors) {
+  for (int index = 0; index < floors.users_size(); ++index) {
+    const UserId user{floors.users(index)};
+    if (store_.get_state().get_table().raise_floor(user, floors.login_epochs(index))) {
+      permit_log_.handle_floor_raised(user);
+    }
+  }
+}
+
+directory::proto::WitnessReport Witness::build_report(TimePoint now, const RosterId& id,
+                                                      Membership& membership,
+                                                      const Directive& directive) {
+  directory::proto::WitnessReport report;
+  report.set_nonce(directive.nonce());
+  report.set_history_number(id.history);
+  report.set_roster_position(id.position);
+  report.set_member_index(directive.member_index());
+  const bool is_active = store_.get_state().is_active(id, membership);
+  if (membership.download) {
+    report.set_next_user(to_underlying(membership.download->get_next_user()));
+  } else if (is_active && membership.table_position) {
+    report.set_table_position(*membership.table_position);
+  } else {
+    report.set_next_user(to_underlying(membership.range.first));
+  }
+  report.set_lease_nonce(is_active ? membership.lease.offer_nonce(now, environment_.random) : 0);
+  report.set_lease_remaining_s(membership.lease.get_remaining_time(now) / 1s);
+  report.set_has_successor(membership.has_successor);
+  report.set_retirement_mark(membership.retirement_mark);
+  // An inactive roster signs for nobody, which is a floor for all of its users.
+  const std::uint32_t roster_wait_ms = compute_wait_ms(now, membership.signature_time);
+  report.set_retirement_wait_ms(membership.retirement_mark != 0 ? roster_wait_ms : 0);
+  for (const std::uint64_t user : directive.fences().users()) {
+    const PermitLog::Entry* found = permit_log_.find_entry(UserId{user});
+    const PermitLog::Entry entry = found != nullptr ? *found : PermitLog::Entry();
+    directory::proto::FenceResult& result = *report.add_fences();
+    result.set_wait_ms(is_active ? compute_wait_ms(now, entry.fenced_signature_time)
+                                 : roster_wait_ms);
+    for (const UserId party : entry.parties) {
+      result.add_parties(to_underlying(party));
+    }
+  }
+  return report;
+}
+
+std::uint32_t Witness::compute_wait_ms(TimePoint now, TimePoint signature_time) const {
+  if (store_.is_key_inherited()) {
+    signature_time = std::max(signature_time, start_time_);
+  }
+  return to_milliseconds(std::max(signature_time + witness_wait, now) - now).count();
+}
+
+Membership* Witness::find_signing_membership(TimePoint now, const RosterId& id) {
+  Membership* membership = store_.get_state().find_membership(id);
+  // Without this limit, three liars could revive an expired roster with the help of honest members.
+  const bool is_signing =
+      membership != nullptr && store_.get_state().is_loaded(id, *membership) &&
+      now < membership->lease.get_expiry().value_or(start_time_ + lease_lifetime);
+  return is_signing ? membership : nullptr;
+}
+
+void Witness::handle_request(TimePoint now, const Endpoint& source, const WitnessRequest& request) {
+  const auto& [question, proof] = request.inquiry;
+  Membership* membership = find_signing_membership(now, request.roster);
+  if (membership == nullptr || !(membership->range.contains(question.callee.user) ||
+                                 membership->range.contains(question.caller.user))) {
+    return;
+  }
+  if (!(proof ? confirmation_limiter_.try_consume(now, confirmation_rate, source.address.ip)
+              : permit_limiter_.try_consume(now, permit_rate, source.address.ip))) {
+    return;
+  }
+  if (proof && !verify_ticket_proof(environment_.suite, network_.ticket_keys, *proof, question)) {
+    ++drops_.unauthenticated;
+    return;
+  }
+  const Verdict verdict = proof ? judge_confirmation(question, proof->ticket.claims)
+                                : judge_ring(now, *membership, question);
+  const WitnessAnswer answer{
+      request.token, sign_attestation(environment_.suite, get_keys(), question, request.roster,
+                                      verdict, membership->lease.get_remaining_time(now) > 0s)};
+  const auto send_answer = [this, source, answer] {
+    environment_.transport.send_in_class(source, encode_witness_answer(answer).get_view(),
+                                         TrafficClass::call_setup);
+  };
+  if (proof) {
+    store_.sync_changes(now, send_answer);
+  } else {
+    send_answer();
+  }
+}
+
+Verdict Witness::judge_ring(TimePoint now, Membership& membership, const Question& question) {
+  const FloorTable& table = store_.get_state().get_table();
+  const bool has_callee = membership.range.contains(question.callee.user);
+  const bool has_caller = membership.range.contains(question.caller.user);
+  if (has_callee && !table.is_current(question.callee)) {
+    return Verdict::callee_superseded;
+  }
+  if (has_caller && !table.is_current(question.caller)) {
+    return Verdict::caller_superseded;
+  }
+  if (has_callee && table.is_list_outdated(question.callee, question.list_version)) {
+    return Verdict::list_outdated;
+  }
+  membership.signature_time = now;
+  if (has_callee) {
+    permit_log_.add_signature(now, question.callee.user, question.caller.user);
+  }
+  if (has_caller) {
+    permit_log_.add_signature(now, question.caller.user, question.callee.user);
+  }
+  return Verdict::granted;
+}
+
+// A confirmation allows no ring, so a fence does not wait for it.
+Verdict Witness::judge_confirmation(const Question& question, const crypto::TicketClaims& claims) {
+  FloorTable& table = store_.get_state().get_table();
+  if (!table.is_current(question.callee) || table.has_other_process(claims)) {
+    return Verdict::callee_superseded;
+  }
+  if (table.record_process(claims, question.list_version)) {
+    store_.mark_changed();
+  }
+  return Verdict::granted;
+}
+
+}  // namespace cedarline::witness
