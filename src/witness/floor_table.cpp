@@ -119,11 +119,10 @@ bool FloorTable::merge_record(const proto::StoredState& record, bool is_snapshot
   if (record.table_history() != history_) {
     *this = FloorTable(record.table_history());
   }
-  const bool is_valid =
-      visit_entries<std::uint32_t>(record.floors(),
-                                   std::bind_front(&FloorTable::raise_floor, this)) &&
-      visit_entries<ProcessRecord>(record.processes(),
-                                   std::bind_front(&FloorTable::raise_process, this));
+  const bool is_valid = visit_entries<std::uint32_t>(
+                            record.floors(), std::bind_front(&FloorTable::raise_floor, this)) &&
+                        visit_entries<ProcessRecord>(
+                            record.processes(), std::bind_front(&FloorTable::raise_process, this));
   if (is_snapshot) {
     changed_users_.clear();
     needs_snapshot_ = false;

@@ -1,6 +1,6 @@
-// Keeps a witness's key and state in two records: a snapshot, and the changes since. One write is in
-// progress at a time, and covers all changes that precede it. If either record is lost, damaged or
-// copied, the key is discarded with the state: the witness would otherwise be rolled back.
+// Keeps a witness's key and state in two records: a snapshot, and the changes since. One write is
+// in progress at a time, and covers all changes that precede it. If either record is lost, damaged
+// or copied, the key is discarded with the state: the witness would otherwise be rolled back.
 #pragma once
 
 #include <deque>

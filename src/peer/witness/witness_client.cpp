@@ -47,13 +47,13 @@ void WitnessClient::request_permit(TimePoint now, const link::SessionId& caller,
 void WitnessClient::confirm_ticket(TimePoint now, const crypto::Ticket& ticket,
                                    std::uint32_t list_version, overlay::Callback<> callback) {
   stop_repetitions();
-  add_request(
-      now, {.inquiry = make_confirmation(ticket, list_version),
-            .callback =
-                [callback = std::move(callback)](TimePoint now, const Result<WitnessPermit>& result) {
-                  callback(now, result.map([](const WitnessPermit& /*permit*/) {}));
-                },
-            .repetition_count = 0});
+  add_request(now, {.inquiry = make_confirmation(ticket, list_version),
+                    .callback =
+                        [callback = std::move(callback)](TimePoint now,
+                                                         const Result<WitnessPermit>& result) {
+                          callback(now, result.map([](const WitnessPermit& /*permit*/) {}));
+                        },
+                    .repetition_count = 0});
 }
 
 witness::Inquiry WitnessClient::make_confirmation(const crypto::Ticket& ticket,
@@ -143,7 +143,8 @@ void WitnessClient::handle_message(TimePoint now, const link::Message& message) 
   if (request == requests_.end()) {
     return;
   }
-  const auto source = std::ranges::find(request->sources, message.source.address, &Source::supernode);
+  const auto source =
+      std::ranges::find(request->sources, message.source.address, &Source::supernode);
   if (source != request->sources.end()) {
     handle_part(now, request, *source, *part);
     update_timeout();

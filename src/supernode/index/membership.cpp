@@ -12,7 +12,7 @@ constexpr Rate candidate_rate{.units_per_second = 20, .burst_units = 100};
 /// Of the pool gossip, and of another group's roster.
 constexpr std::size_t sample_size = 4;
 /// Of a member that does not answer. One that reaches it is enough.
-constexpr std::size_t witness_count = 3;
+constexpr std::size_t prober_count = 3;
 constexpr Duration exclusion_duration = 30s;
 constexpr std::size_t roster_changes_max = 16;
 /// Outlasts a short partition, which would otherwise merge groups only to split them again, and the
@@ -123,7 +123,7 @@ void Membership::send_ping(TimePoint now, const Address& address, Group group,
       (address == get_address(own_lease_) || open_pings_.contains({address, group.get_first()}))) {
     return;
   }
-  // The witnesses' two round trips end before the timeout, so they delay no removal.
+  // The probers' two round trips end before the timeout, so they delay no removal.
   open_pings_.try_emplace({address, group.get_first()},
                           OpenPing{now + messenger_.get_request_timeout() / 4});
   pb::Request request;
@@ -170,7 +170,7 @@ void Membership::handle_ping_timeout(TimePoint now, const Address& address, Time
     set_lease(now, address, {});
     return;
   }
-  // Only the path has failed: the member's clients are online, but it is no partner or witness.
+  // Only the path has failed: the member's clients are online, but it is no partner or prober.
   exclusion_end_times_[peer->first] = now + exclusion_duration;
   peer->second.ping_time = std::min(peer->second.ping_time, now + maintenance_interval);
 }
@@ -178,17 +178,17 @@ void Membership::handle_ping_timeout(TimePoint now, const Address& address, Time
 void Membership::send_indirect_pings(TimePoint now) {
   for (auto& [key, ping] : open_pings_) {
     const Address& address = key.first;
-    if (ping.witness_time > now || !get_own_group().contains(get_position(address))) {
+    if (ping.prober_time > now || !get_own_group().contains(get_position(address))) {
       continue;
     }
-    ping.witness_time = no_deadline;
+    ping.prober_time = no_deadline;
     pb::Request request;
     request.set_indirect_ping(to_underlying(make_lease(address, 0)));
     request.set_delay_ms(own_delay_ms_);
     for (const Lease lease : list_selectable(now, get_own_group())) {
       if (lease != own_lease_ && get_address(lease) != address &&
-          ping.witnesses.size() < witness_count) {
-        messenger_.send_to_supernode(now, ping.witnesses.emplace_back(get_address(lease)), request);
+          ping.probers.size() < prober_count) {
+        messenger_.send_to_supernode(now, ping.probers.emplace_back(get_address(lease)), request);
       }
     }
   }
@@ -208,10 +208,10 @@ void Membership::handle_indirect_ping(TimePoint now, const Address& sender, cons
 void Membership::handle_confirmation(TimePoint now, const Address& sender, Lease member) {
   const Address address = get_address(member);
   // Otherwise any one member could keep the clients of a dead supernode online.
-  const bool is_witness = std::any_of(
+  const bool is_prober = std::any_of(
       open_pings_.lower_bound({address, 0}), open_pings_.upper_bound({address, UINT64_MAX}),
-      [&](const auto& ping) { return std::ranges::count(ping.second.witnesses, sender) > 0; });
-  if (is_witness) {
+      [&](const auto& ping) { return std::ranges::count(ping.second.probers, sender) > 0; });
+  if (is_prober) {
     set_lease(now, address, member);
     peers_.try_emplace(member, Peer{now}).first->second.confirmation_time = now;
   }

@@ -17,7 +17,7 @@ inline constexpr Duration loading_delay = 10min;
 
 /// This supernode's view of the live leases, and the depth that follows from it. It pings the
 /// members of its own group, and copies the roster of each other group from a member of that group.
-/// A member of the own group that does not answer stays in the view while it answers a witness.
+/// A member of the own group that does not answer stays in the view while it answers a prober.
 class Membership {
  public:
   struct Candidate {
@@ -94,15 +94,15 @@ class Membership {
     TimePoint ping_time;
     Duration delay = loading_delay;
     bool is_backlogged = false;
-    /// When a witness last confirmed the lease.
+    /// When a prober last confirmed the lease.
     TimePoint confirmation_time = TimePoint::min();
   };
 
   struct OpenPing {
-    /// When witnesses are asked; no_deadline once they have been.
-    TimePoint witness_time;
-    std::vector<Address> witnesses;
-    /// The members for which this supernode is a witness.
+    /// When probers are asked; no_deadline once they have been.
+    TimePoint prober_time;
+    std::vector<Address> probers;
+    /// The members for which this supernode is a prober.
     std::vector<Address> requesters;
   };
 

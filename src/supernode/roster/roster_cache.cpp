@@ -26,7 +26,8 @@ void append_bytes(Bytes& bytes, const wire::Writer& writer) {
 }  // namespace
 
 RosterCache::RosterCache(overlay::Context& context) : context_(context) {
-  const Bytes record = context.state_store.load_record(overlay::StateKey::rosters).value_or(Bytes());
+  const Bytes record =
+      context.state_store.load_record(overlay::StateKey::rosters).value_or(Bytes());
   wire::Reader reader(record);
   if (reader.read<std::uint8_t>() != format_version) {
     return;

@@ -156,7 +156,8 @@ void RosterGossip::handle_directory_digest(TimePoint now, std::uint64_t digest,
   if (digest == 0 || digest == cache_.get_rosters().get_digest()) {
     fetch_.reset();
   } else if (!fetch_ && (digest != fetched_digest_ || now >= refetch_time_)) {
-    const Duration delay_max = std::min(supernode_count * fetch_delay_per_supernode, fetch_delay_max);
+    const Duration delay_max =
+        std::min(supernode_count * fetch_delay_per_supernode, fetch_delay_max);
     fetch_ = {digest, now + context_.random.draw_duration({}, delay_max), context_.random()};
   }
 }

@@ -22,7 +22,8 @@ WitnessHost::WitnessHost(TimePoint now, overlay::Context& context,
 
 bool WitnessHost::is_own_datagram(ByteView datagram) {
   const auto header = wire::parse_header(datagram);
-  return header && (header->family == wire::Family::witness || witness::Witness::is_request(datagram));
+  return header &&
+         (header->family == wire::Family::witness || witness::Witness::is_request(datagram));
 }
 
 void WitnessHost::handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram) {

@@ -17,7 +17,8 @@ class WitnessHost {
     bool has_directory = false;
   };
 
-  WitnessHost(TimePoint now, overlay::Context& context, RosterGossip::PartnerSampler sample_partner);
+  WitnessHost(TimePoint now, overlay::Context& context,
+              RosterGossip::PartnerSampler sample_partner);
 
   /// Returns whether `datagram` is one that handle_datagram takes.
   static bool is_own_datagram(ByteView datagram);
