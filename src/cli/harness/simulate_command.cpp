@@ -170,6 +170,11 @@ void add_simulate_command(CLI::App& app) {
           "Draw only the events under which every promise is judged, and list the worst storms")
       ->needs(random_faults);
   command
+      .add_flag("--outages", arguments->draw.draws_outages,
+                "Draw long outages and splits of the directory, and rollbacks of witnesses")
+      ->needs(random_faults)
+      ->excludes("--storms-only");
+  command
       .add_flag("--keep-reports", arguments->keeps_reports,
                 "Keep the scenario and the reports of schedules that pass")
       ->needs(random_faults);

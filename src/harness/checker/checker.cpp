@@ -7,6 +7,7 @@
 #include "harness/checker/metrics/recovery_time.hpp"
 #include "harness/checker/metrics/takeover_wait.hpp"
 #include "harness/checker/metrics/time_to_callable.hpp"
+#include "harness/checker/metrics/witness_activity.hpp"
 #include "harness/checker/promises/call_continuity.hpp"
 #include "harness/checker/promises/durability.hpp"
 #include "harness/checker/promises/no_stale_ring.hpp"
@@ -41,7 +42,7 @@ struct Checker::Analyzers {
         std::tie(durability, sign_in_deadline, single_session, takeover_deadline, no_stale_ring,
                  call_continuity, storm_recovery, presence_lag, call_occupancy, call_setup,
                  audio_quality, time_to_callable, orphan_recovery, supernode_pool, directory_load,
-                 recovery_time, takeover_wait, network_traffic, client_counts, clock_agreement,
+                 recovery_time, takeover_wait, witness_activity, network_traffic, client_counts, clock_agreement,
                  verdict_rules));
   }
 
@@ -109,6 +110,7 @@ struct Checker::Analyzers {
   DirectoryLoad directory_load{state};
   RecoveryTime recovery_time{state, supernode_pool, directory_load};
   TakeoverWait takeover_wait{state};
+  WitnessActivity witness_activity{state};
   NetworkTraffic network_traffic{state};
   ClientCounts client_counts{state};
   ClockAgreement clock_agreement{state};

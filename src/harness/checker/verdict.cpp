@@ -17,6 +17,8 @@ constexpr Duration disorder_max = 1s;
 /// How much shorter than the scenario's duration the measured period may be.
 constexpr Duration duration_tolerance = 3s;
 constexpr std::size_t defect_messages_max = 5;
+/// A roster tolerates this many faulty members. The history does not show who is in which.
+constexpr std::size_t rolled_back_witnesses_max = 2;
 constexpr double storm_fraction_max = 0.3;
 /// Of all partitions, suspends and rebinds together. Any more could take the whole pool.
 constexpr double disrupted_fraction_max = 0.1;
@@ -130,6 +132,11 @@ void VerdictRules::handle_record(const Device& device, const record::Stopped& st
   }
 }
 
+void VerdictRules::handle_record(const Device& device,
+                                 const record::WitnessRolledBack& /*rollback*/) {
+  rolled_back_witnesses_.insert(device.index);
+}
+
 void VerdictRules::handle_run_record(const record::ProcessSampled& sample) {
   whole_run_lag_max_ms_ = std::max(whole_run_lag_max_ms_, sample.lag_max_ms);
   // A sample covers the time before its record, so the first one may be all warm-up.
@@ -172,8 +179,11 @@ std::string VerdictRules::find_not_judged_reason(std::string_view promise_id) co
   if (promise_id == "sign_in_deadline") {
     return "";
   }
-  if (promise_id == "durability" || promise_id == "single_session" ||
-      promise_id == "no_stale_ring") {
+  const bool needs_witnesses = promise_id == "single_session" || promise_id == "no_stale_ring";
+  if (needs_witnesses && rolled_back_witnesses_.size() > rolled_back_witnesses_max) {
+    return fmt::format("{} witnesses were rolled back", rolled_back_witnesses_.size());
+  }
+  if (promise_id == "durability" || needs_witnesses) {
     return faulty_disk_majority_reason_;
   }
   const Scenario& scenario = state_.get_scenario();

@@ -19,6 +19,7 @@ class VerdictRules : public Analyzer {
   }
   void handle_run_record(const record::DirectoryFaultChanged& change);
   void handle_record(const Device& device, const record::Stopped& stopped);
+  void handle_record(const Device& device, const record::WitnessRolledBack& rollback);
   void add_findings(Findings& findings);
 
  private:
@@ -39,6 +40,7 @@ class VerdictRules : public Analyzer {
   std::uint64_t reused_verification_count_ = 0;
   std::uint32_t lag_max_ms_ = 0;
   std::uint32_t whole_run_lag_max_ms_ = 0;
+  std::set<DeviceIndex> rolled_back_witnesses_;
   /// Each describes the first fault that went beyond a minority, or is empty.
   std::string faulted_majority_reason_;
   std::string faulty_disk_majority_reason_;

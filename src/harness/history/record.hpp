@@ -180,6 +180,17 @@ struct SupernodeSampled {
   std::uint32_t uplink_drop_count = 0;
 };
 
+/// What a witness has sent in that role since its previous sample, at most every 10 s.
+struct WitnessSampled {
+  std::uint32_t interval_ms = 0;
+  /// With IP and UDP headers.
+  std::uint32_t sent_bytes = 0;
+  std::uint32_t floor_acknowledgement_count = 0;
+};
+
+/// The stopped device's witness has been given its earlier state.
+struct WitnessRolledBack {};
+
 /// The device's user and `user` are mutual contacts in the imported graph, and the device records
 /// every PresenceSeen about `user`, across its restarts. Once for each sampled pair, right after
 /// the device's first Started. The checker drops a pair when either side removes or blocks the
@@ -356,7 +367,7 @@ struct Record {
       record::RoleChanged, record::AudioStarted, record::AudioGap, record::AudioSummary,
       record::AttemptStarted, record::AttemptDatagramsSent, record::PrimaryChanged,
       record::MediaPathChanged, record::OverloadExit, record::VerificationsReused,
-      record::StartProbeOpened, record::LinkDescribed, record::AudioImpaired>;
+      record::StartProbeOpened, record::LinkDescribed, record::AudioImpaired, record::WitnessSampled, record::WitnessRolledBack>;
 
   /// The harness's true time (not a peer's drifting clock) since an origin that all processes and
   /// hosts of the run share. It may be negative. Histories keep whole microseconds.

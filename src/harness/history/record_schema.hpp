@@ -121,6 +121,15 @@ inline constexpr auto schema<SupernodeSampled> =
            Field("uplink_drop_count", &SupernodeSampled::uplink_drop_count));
 
 template <>
+inline constexpr auto schema<WitnessSampled> =
+    Schema("witness_sampled", Field("interval_ms", &WitnessSampled::interval_ms),
+           Field("sent_bytes", &WitnessSampled::sent_bytes),
+           Field("floor_acknowledgement_count", &WitnessSampled::floor_acknowledgement_count));
+
+template <>
+inline constexpr auto schema<WitnessRolledBack> = Schema("witness_rolled_back");
+
+template <>
 inline constexpr auto schema<PresenceWatched> =
     Schema("presence_watched", Field("user", &PresenceWatched::user));
 

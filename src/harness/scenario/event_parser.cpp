@@ -95,6 +95,12 @@ class ActionReader {
     table_.read_integer("replica_count", event.replica_count, 0, scenario_.directory.replicas);
   }
 
+  void operator()(WitnessRollbackEvent& event) const {
+    event.count = table_.get_value("count").to_integer(1, limits::online_max);
+    event.region = read_region();
+    event.downtime = read_duration("downtime");
+  }
+
   void operator()(PolicyChangeEvent& event) const {
     event.policy = config::read_policy(table_, scenario_.policy);
   }

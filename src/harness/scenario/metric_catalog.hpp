@@ -50,6 +50,8 @@ inline constexpr auto metric_catalog = std::to_array<MetricDefinition>({
     {"directory_datagrams_per_second", MetricUnit::number},
     {"supernode_control_kbps_mean", MetricUnit::number},
     {"supernode_control_kbps_max", MetricUnit::number},
+    {"witness_kbps_mean", MetricUnit::number},
+    {"witness_kbps_max", MetricUnit::number},
     {"idle_client_kbps", MetricUnit::number},
 });
 

@@ -186,6 +186,14 @@ struct RegionSplitEvent {
   std::uint32_t replica_count = 0;
 };
 
+/// `count` witnesses stop, and start with their witness's state from the start of the measured
+/// period.
+struct WitnessRollbackEvent {
+  std::uint32_t count = 0;
+  std::optional<std::uint32_t> region;
+  DurationRange downtime;
+};
+
 /// Replaces the policy of every peer and replica.
 struct PolicyChangeEvent {
   Policy policy;
@@ -194,7 +202,7 @@ struct PolicyChangeEvent {
 struct ScenarioEvent {
   using Action = std::variant<RestartEvent, SuspendEvent, PartitionEvent, DegradeEvent, RebindEvent,
                               ClockJumpEvent, CallSurgeEvent, DirectoryFaultEvent,
-                              PolicyChangeEvent, CrossTrafficEvent, RegionSplitEvent>;
+                              PolicyChangeEvent, CrossTrafficEvent, RegionSplitEvent, WitnessRollbackEvent>;
 
   /// From the start of the measured period.
   Duration at{};
@@ -204,7 +212,7 @@ struct ScenarioEvent {
 /// The values of `kind`, indexed by ScenarioEvent::Action::index().
 inline constexpr auto event_kind_names = std::to_array<std::string_view>(
     {"restart", "suspend", "partition", "degrade", "rebind", "clock_jump", "call_surge",
-     "directory_fault", "policy_change", "cross_traffic", "region_split"});
+     "directory_fault", "policy_change", "cross_traffic", "region_split", "witness_rollback"});
 static_assert(event_kind_names.size() == std::variant_size_v<ScenarioEvent::Action>);
 
 /// One key of `[expect]`.

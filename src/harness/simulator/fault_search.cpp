@@ -20,9 +20,19 @@ namespace {
 
 constexpr std::array<std::string_view, 4> safety_promises{"durability", "sign_in_deadline",
                                                           "single_session", "no_stale_ring"};
+/// The counters that show whether a schedule has exercised the witnesses.
+constexpr auto coverage_counters = std::to_array(
+    {"rings_without_directory", "witness_floor_acknowledgements", "witness_rollbacks", "sessions_replaced_across_split",
+     "stale_dials_without_directory"});
 constexpr double log_fault_probability = 0.002;
 constexpr std::uint64_t progress_line_count = 20;
 constexpr std::size_t worst_storm_count = 5;
+
+struct Coverage {
+  std::uint64_t total = 0;
+  /// The schedules in which the counter is not 0.
+  std::uint64_t schedule_count = 0;
+};
 
 /// Returns the schedule's line of schedules.jsonl. It has the key `failure` if the schedule failed.
 nlohmann::json simulate_schedule(const Scenario& base, std::uint64_t seed,
@@ -49,6 +59,9 @@ nlohmann::json simulate_schedule(const Scenario& base, std::uint64_t seed,
     result["calls"] = report.at("samples").at("call_failure_rate");
     for (const char* counter : {"calls_failed", "calls_failed_forced"}) {
       result[counter] = report.at("counters").at(counter);
+    }
+    for (const char* counter : coverage_counters) {
+      result["coverage"][counter] = report.at("counters").at(counter);
     }
     if (draw.is_storm_only && !report.at("invalid_reasons").empty()) {
       result["failure"] = report.at("invalid_reasons").front();
@@ -123,6 +136,7 @@ std::uint64_t search_fault_schedules(const Scenario& base, const FaultSearchOpti
   std::uint64_t finished_count = 0;
   std::uint64_t failed_count = 0;
   std::map<std::string, std::uint64_t> checked_counts;
+  std::map<std::string, Coverage> coverages;
   std::vector<nlohmann::json> storms;
   const auto run_worker = [&] {
     for (std::uint64_t index = next_index++; index < options.schedule_count; index = next_index++) {
@@ -136,6 +150,10 @@ std::uint64_t search_fault_schedules(const Scenario& base, const FaultSearchOpti
       }
       for (const auto& [promise, count] : result["checked"].items()) {
         checked_counts[promise] += count.get<std::uint64_t>();
+      }
+      for (const auto& [counter, count] : result["coverage"].items()) {
+        coverages[counter].total += count.get<std::uint64_t>();
+        coverages[counter].schedule_count += count != 0 ? 1 : 0;
       }
       if (result.contains("failure")) {
         ++failed_count;
@@ -163,6 +181,12 @@ std::uint64_t search_fault_schedules(const Scenario& base, const FaultSearchOpti
   }
   for (const auto& [promise, count] : checked_counts) {
     output << fmt::format("{}: {} checks\n", promise, count);
+  }
+  for (const auto& [counter, coverage] : coverages) {
+    if (options.draw.draws_outages) {
+      output << fmt::format("{}: {} in {} schedules\n", counter, coverage.total,
+                            coverage.schedule_count);
+    }
   }
   output << fmt::format("schedules: {} passed, {} failed\n", finished_count - failed_count,
                         failed_count);

@@ -38,6 +38,7 @@ class HostActor final : public Actor, private HostPlatform {
   }
   overlay::StateStore& get_state_store() override { return state_store_; }
   void erase_state() override { state_store_ = {}; }
+  overlay::StateStore& get_backup_store() override { return backup_store_.get_mutable(); }
   void send_message(DeviceIndex receiver, const HostMessage& message) override;
   DeviceIndex find_host(const Address& address) const override { return world_.find_host(address); }
 
@@ -51,6 +52,7 @@ class HostActor final : public Actor, private HostPlatform {
   bool is_busy_ = false;
   bool shares_records_;
   MemoryStateStore state_store_;
+  Lazy<MemoryStateStore> backup_store_;
   /// Null while the CPU time of this host is free.
   std::unique_ptr<SimulatedProcessor> processor_;
   Host host_;

@@ -15,6 +15,8 @@ namespace {
 
 /// A faulty disk counts as faulty until its replica has caught up.
 constexpr Duration disk_recovery_margin = 10s;
+/// A roster tolerates this many faulty members.
+constexpr std::int64_t rolled_back_witnesses_max = 2;
 
 class ScheduleGenerator {
  public:
@@ -47,7 +49,96 @@ class ScheduleGenerator {
     return std::move(events_);
   }
 
+  toml::array draw_outage_events() {
+    using Self = ScheduleGenerator;
+    do {
+      (this->*(random_.draw_bernoulli(0.6) ? &Self::add_region_split : &Self::add_outage))();
+    } while (random_.draw_bernoulli(0.35));
+    for (const auto add_event :
+         {&Self::add_restart, &Self::add_suspend, &Self::add_partition, &Self::add_degrade,
+          &Self::add_rebind, &Self::add_cross_traffic, &Self::add_directory_fault}) {
+      while (random_.draw_bernoulli(0.3)) {
+        (this->*add_event)();
+      }
+    }
+    return std::move(events_);
+  }
+
  private:
+  /// Most begin after some takeovers, and outlast a witness's wait.
+  DurationRange draw_outage_period() {
+    const Duration start = random_.draw_duration(base_.duration / 10, base_.duration * 2 / 3);
+    return {start, start + draw_length(base_.duration / 8, base_.duration / 2)};
+  }
+
+  toml::table& add_period_event(std::string_view kind, const DurationRange& period) {
+    time_ = period.min;
+    return events_.emplace_back<toml::table>(
+        toml::table{{"kind", kind},
+                    {"at", format_milliseconds(period.min)},
+                    {"duration", format_milliseconds(period.max - period.min)}});
+  }
+
+  /// The side without the directory has the witnesses of one region, or of all the others.
+  void add_region_split() {
+    const DurationRange period = draw_outage_period();
+    const auto region = static_cast<std::int64_t>(random_.draw_below(base_.population.regions));
+    toml::table& event = add_period_event("region_split", period);
+    event.insert("region", region);
+    event.insert("replica_count",
+                 random_.draw_bernoulli(0.4)
+                     ? 0
+                     : static_cast<std::int64_t>(random_.draw_below(base_.directory.replicas + 1)));
+    add_outage_companions(period, region);
+  }
+
+  void add_outage() {
+    const DurationRange period = draw_outage_period();
+    toml::table& event = add_period_event("directory_fault", period);
+    event.insert("fault", enum_names<DirectoryFault>[random_.draw_below(
+                              to_underlying(DirectoryFault::wipe_disk))]);
+    event.insert("target", random_.draw_bernoulli(0.5) ? "majority" : "all");
+    event.insert("lost_count", random_.draw_bernoulli(0.2) ? 1 : 0);
+    add_outage_companions(period, std::nullopt);
+  }
+
+  void add_outage_companions(const DurationRange& outage, std::optional<std::int64_t> region) {
+    const auto confine_to_region = [&](toml::table& event) {
+      if (region && random_.draw_bernoulli(0.7)) {
+        event.insert("region", *region);
+      }
+    };
+    if (random_.draw_bernoulli(0.7)) {
+      confine_to_region(add_absence(outage.min));
+    }
+    if (rollback_count_ < rolled_back_witnesses_max && random_.draw_bernoulli(0.6)) {
+      const std::int64_t count =
+          random_.draw_bernoulli(0.8) ? rolled_back_witnesses_max - rollback_count_ : 1;
+      rollback_count_ += count;
+      confine_to_region(events_.emplace_back<toml::table>(
+          toml::table{{"kind", "witness_rollback"},
+                      {"at", format_milliseconds(outage.min + draw_length(100ms, base_.duration / 6))},
+                      {"count", count},
+                      {"downtime", draw_length_text(100ms, 3s)}}));
+    }
+  }
+
+  /// Some devices miss the takeovers before `outage_start`, and return only after it.
+  toml::table& add_absence(Duration outage_start) {
+    const DurationRange period{random_.draw_duration({}, outage_start / 2),
+                               outage_start + draw_length(100ms, 10s)};
+    const auto kinds = std::to_array<std::string_view>({"restart", "suspend", "partition"});
+    const std::string_view kind = kinds[random_.draw_below(kinds.size())];
+    toml::table& event = add_period_event(kind, period);
+    time_ = outage_start;
+    event.insert("fraction", draw_log_uniform(0.1, 0.35));
+    if (kind == "restart") {
+      event.insert("downtime", format_milliseconds(period.max - period.min));
+      event.erase("duration");
+    }
+    return event;
+  }
+
   double draw_log_uniform(double low, double high) {
     return harness::draw_log_uniform(random_, low, high);
   }
@@ -214,6 +305,7 @@ class ScheduleGenerator {
   /// Of the latest event.
   Duration time_{};
   std::vector<DurationRange> disk_faults_;
+  std::int64_t rollback_count_ = 0;
 };
 
 Scenario parse_table(const toml::table& table, std::uint64_t seed,
@@ -234,6 +326,13 @@ Scenario draw_fault_scenario(const Scenario& base, std::uint64_t seed, const Dra
   if (options.draws_settings) {
     draw_settings(random, table);
   }
+  if (options.draws_outages) {
+    // An island then holds a half, a third or a quarter of the witnesses, or the rest.
+    table["population"].as_table()->insert_or_assign(
+        "regions", static_cast<std::int64_t>(2 + random.draw_below(3)));
+    table["directory"].as_table()->insert_or_assign(
+        "replicas", static_cast<std::int64_t>(3 + random.draw_below(4)));
+  }
   toml::table& link = *table["link"].as_table();
   link.insert("duplicate", draw_log_uniform(random, 0.002, 0.2));
   link.insert("reorder", draw_log_uniform(random, 0.002, 0.2));
@@ -243,8 +342,9 @@ Scenario draw_fault_scenario(const Scenario& base, std::uint64_t seed, const Dra
   });
   const Scenario settings = parse_table(table, seed, overrides);
   ScheduleGenerator generator(settings, seed);
-  table.insert_or_assign(
-      "event", options.is_storm_only ? generator.draw_storm_events() : generator.draw_events());
+  table.insert_or_assign("event", options.is_storm_only   ? generator.draw_storm_events()
+                                  : options.draws_outages ? generator.draw_outage_events()
+                                                          : generator.draw_events());
   return parse_table(table, seed, overrides);
 }
 

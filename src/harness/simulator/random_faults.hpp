@@ -9,6 +9,8 @@ struct DrawOptions {
   bool draws_settings = false;
   /// Draws only the events under which all seven promises are judged.
   bool is_storm_only = false;
+  /// Draws long outages and splits of the directory, for a network that has witnesses.
+  bool draws_outages = false;
   /// Arguments of `--set`, which replace drawn settings too.
   std::vector<std::string> overrides;
 };

@@ -44,7 +44,7 @@ SocketHost::SocketHost(const WorkerContext& context, DeviceIndex index)
       address_(context.layout.get_host_address(index)),
       host_(context.workload, index, *this, slot_.state),
       timer_(context.loop, [this](TimePoint now) { handle_timeout(now); }) {
-  open_state_store();
+  state_store_ = open_store("peers");
   // The socket stays open while the peer is stopped, so the kernel sends no RST or ICMP error.
   if (context.workload.population.get_profile(index).nat == NatClass::public_address) {
     mappings_[listening_mapping].socket = open_socket(listening_mapping);
@@ -159,25 +159,31 @@ void SocketHost::finish_input() {
   }
 }
 
-std::filesystem::path SocketHost::get_state_directory() const {
-  return context_.plan.state_directory / "peers" / std::to_string(index_);
+std::filesystem::path SocketHost::get_store_directory(std::string_view category) const {
+  return context_.plan.state_directory / category / std::to_string(index_);
 }
 
 // In a shard, one peer's fsync would stall thousands of others.
-void SocketHost::open_state_store() {
+std::unique_ptr<overlay::StateStore> SocketHost::open_store(std::string_view category) const {
   if (is_standalone_) {
-    state_store_ = std::make_unique<runtime::FileStateStore>(get_state_directory());
-  } else {
-    state_store_ = std::make_unique<MemoryStateStore>();
+    return std::make_unique<runtime::FileStateStore>(get_store_directory(category));
   }
+  return std::make_unique<MemoryStateStore>();
 }
 
 void SocketHost::erase_state() {
   state_store_.reset();
   if (is_standalone_) {
-    std::filesystem::remove_all(get_state_directory());
+    std::filesystem::remove_all(get_store_directory("peers"));
   }
-  open_state_store();
+  state_store_ = open_store("peers");
+}
+
+overlay::StateStore& SocketHost::get_backup_store() {
+  if (!backup_store_) {
+    backup_store_ = open_store("backups");
+  }
+  return *backup_store_;
 }
 
 void SocketHost::send_message(DeviceIndex receiver, const HostMessage& message) {

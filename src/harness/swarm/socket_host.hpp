@@ -27,8 +27,8 @@ class SocketHost final : private HostPlatform {
   DelayQueue::Socket open_socket(MappingId mapping);
   Mapping open_mapping(MappingId mapping, const Endpoint& destination);
   void handle_datagram(MappingId mapping, const runtime::ReceivedDatagram& datagram);
-  void open_state_store();
-  std::filesystem::path get_state_directory() const;
+  std::unique_ptr<overlay::StateStore> open_store(std::string_view category) const;
+  std::filesystem::path get_store_directory(std::string_view category) const;
   void handle_timeout(TimePoint now);
   bool try_postpone_initial_start();
   void finish_input();
@@ -43,6 +43,7 @@ class SocketHost final : private HostPlatform {
   Random& get_random() override { return context_.random; }
   overlay::StateStore& get_state_store() override { return *state_store_; }
   void erase_state() override;
+  overlay::StateStore& get_backup_store() override;
   void send_message(DeviceIndex receiver, const HostMessage& message) override;
   DeviceIndex find_host(const Address& address) const override;
   void handle_stop() override;
@@ -58,6 +59,7 @@ class SocketHost final : private HostPlatform {
   TimePoint due_time_;
   std::map<MappingId, Mapping> mappings_;
   std::unique_ptr<overlay::StateStore> state_store_;
+  std::unique_ptr<overlay::StateStore> backup_store_;
   Host host_;
   runtime::Timer timer_;
 };

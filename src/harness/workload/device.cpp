@@ -95,6 +95,7 @@ void Device::destroy_peer() {
   delayed_inputs_.reset();
   busy_queue_.reset();
   peer_.reset();
+  witness_meter_.reset();
   link_.close_mappings();
   link_.set_background_load(now_, 0);
 }
@@ -163,6 +164,11 @@ void Device::send(const Endpoint& destination, ByteView datagram) {
   const auto& replicas = workload_.link_environment.replicas;
   if (std::ranges::find(replicas, destination.address) != replicas.end()) {
     ++platform_.get_process_totals().directory_datagram_count;
+  }
+  if (WitnessMeter::is_from_witness(datagram)) {
+    if (const auto sample = witness_meter_.get_mutable().add_datagram(now_, datagram)) {
+      add_record(*sample);
+    }
   }
   link_.send_datagram(now_, destination, datagram);
 }

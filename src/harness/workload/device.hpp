@@ -6,6 +6,7 @@
 
 #include "harness/workload/host_state.hpp"
 #include "harness/workload/platform.hpp"
+#include "harness/workload/witness_meter.hpp"
 #include "harness/workload/workload.hpp"
 #include "peer/peer.hpp"
 
@@ -101,6 +102,7 @@ class Device final : private Transport, private overlay::PasswordHasher {
   std::unique_ptr<DelayedInputs> delayed_inputs_;
   /// Null while it is empty.
   std::unique_ptr<BusyQueue> busy_queue_;
+  Lazy<WitnessMeter> witness_meter_;
   std::optional<peer::Peer> peer_;
 };
 

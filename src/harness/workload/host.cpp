@@ -28,6 +28,16 @@ DeviceIndex find_arbiter(const Population& population, DeviceIndex host) {
   return first;
 }
 
+void copy_witness_state(overlay::StateStore& source, overlay::StateStore& destination) {
+  for (const auto key : {overlay::StateKey::witness, overlay::StateKey::witness_table}) {
+    destination.store_record(key, source.load_record(key).value_or(Bytes{}));
+  }
+}
+
+bool has_witness_table(overlay::StateStore& store) {
+  return !store.load_record(overlay::StateKey::witness_table).value_or(Bytes{}).empty();
+}
+
 const Policy& get_policy(const Workload& workload, const Action& action) {
   return std::get<PolicyChangeEvent>(workload.scenario.events[action.event_index].action).policy;
 }
@@ -213,14 +223,21 @@ void Host::run_due_actions() {
 void Host::run_action(const Action& action) {
   const Workload& workload = device_.get_workload();
   HostState& state = device_.get_state();
+  HostPlatform& platform = device_.get_platform();
   switch (action.kind) {
     case ActionKind::start:
       if (action.loses_state) {
-        device_.get_platform().erase_state();
+        platform.erase_state();
+      } else if (action.rolls_back_witness) {
+        copy_witness_state(platform.get_backup_store(), platform.get_state_store());
+        device_.add_record(record::WitnessRolledBack{});
       }
       if (--state.outage_count == 0) {
         start_peer(action.start_cause);
       }
+      break;
+    case ActionKind::back_up_witness:
+      copy_witness_state(platform.get_state_store(), platform.get_backup_store());
       break;
     case ActionKind::stop:
       ++state.outage_count;
@@ -327,9 +344,16 @@ record::ImpairmentChanged Host::set_impairment(const Impairment& impairment) {
   return change;
 }
 
-// The host's own draw stands if the arbiter's reply is lost.
+// The host's own draw stands if the arbiter's reply is lost. Witnesses have one arbiter, and no draw.
 void Host::select_victim(std::uint32_t event_index) {
   const Workload& workload = device_.get_workload();
+  if (std::holds_alternative<WitnessRollbackEvent>(workload.scenario.events[event_index].action)) {
+    if (is_usable() && has_witness_table(device_.get_platform().get_backup_store())) {
+      device_.send_message(find_arbiter(workload.population, 0),
+                           host_message::VictimQuery{event_index});
+    }
+    return;
+  }
   const bool is_supernode = get_role() == Role::supernode;
   set_victim(event_index, is_victim(workload, event_index, device_.get_index(), is_supernode));
   if (is_supernode) {
@@ -349,12 +373,12 @@ void Host::answer_victim_query(DeviceIndex sender, std::uint32_t event_index) {
   if (!victim_query_counts_) {
     victim_query_counts_ = std::make_unique<std::map<std::uint32_t, std::uint32_t>>();
   }
-  const double fraction =
-      get_supernode_fraction(device_.get_workload().scenario.events[event_index]).value_or(0);
+  const ScenarioEvent& event = device_.get_workload().scenario.events[event_index];
+  const double fraction = get_supernode_fraction(event).value_or(0);
   const std::uint32_t count = ++(*victim_query_counts_)[event_index];
-  device_.send_message(
-      sender, host_message::VictimReply{
-                  event_index, std::round(count * fraction) > std::round((count - 1) * fraction)});
+  const auto* rollback = std::get_if<WitnessRollbackEvent>(&event.action);
+  const bool is_hit = rollback != nullptr ? count <= rollback->count : std::round(count * fraction) > std::round((count - 1) * fraction);
+  device_.send_message(sender, host_message::VictimReply{event_index, is_hit});
 }
 
 void Host::answer_presence_query(DeviceIndex sender) {

@@ -29,7 +29,7 @@ struct ProbeSucceeded {
 struct StopSubscription {};
 struct StopNotice {};
 
-/// A serving supernode asks whether the event hits it.
+/// A serving supernode, or a witness, asks whether the event hits it.
 struct VictimQuery {
   std::uint32_t event_index = 0;
 };
@@ -85,6 +85,8 @@ class HostPlatform : public Fabric {
   /// It keeps its records across the peer's restarts, until erase_state.
   virtual overlay::StateStore& get_state_store() = 0;
   virtual void erase_state() = 0;
+  /// Holds the copies that a rollback restores. No peer sees it.
+  virtual overlay::StateStore& get_backup_store() = 0;
 
   /// Delivers `message` to Host::handle_message of `receiver`, whether its peer runs or not, as
   /// soon as the runner can and within 100 ms.

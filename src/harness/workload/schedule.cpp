@@ -206,8 +206,10 @@ class ScheduleBuilder {
     const TimePoint time = workload_.measurement_start + event.at;
     SeededRandom random = make_event_random(workload_, event_index_, host_);
     victim_bit_ = 0;
-    if (profile_.is_eligible && get_supernode_fraction(event)) {
-      if (find_victims(event)->region.value_or(profile_.region) != profile_.region) {
+    if (profile_.is_eligible && is_role_dependent(event)) {
+      const auto* rollback = std::get_if<WitnessRollbackEvent>(&event.action);
+      const auto& region = rollback != nullptr ? rollback->region : find_victims(event)->region;
+      if (region.value_or(profile_.region) != profile_.region) {
         return;
       }
       add_action(time - draw_in_range(random, victim_query_lead), ActionKind::select_victim);
@@ -244,6 +246,16 @@ class ScheduleBuilder {
                     .inbound_partition = Impairment::Partition::from_all});
     const Duration busy_period = std::min(draw_in_range(random, event.busy_period), uptime);
     add_impairment(time, busy_period, {.busy_delay = draw_in_range(random, event.busy_delay)});
+  }
+
+  void add_actions(TimePoint time, const WitnessRollbackEvent& event, Random& random) {
+    if (profile_.is_eligible) {
+      add_action(workload_.measurement_start - victim_query_lead.max, ActionKind::back_up_witness)
+          .victim_bit = 0;
+      add_stop(time, StopCause::restart);
+      add_start(time + draw_in_range(random, event.downtime), StartCause::restart);
+      actions_.back().rolls_back_witness = true;
+    }
   }
 
   void add_actions(TimePoint time, const SuspendEvent& event, Random& random) {
@@ -341,10 +353,13 @@ std::optional<double> get_supernode_fraction(const ScenarioEvent& event) {
   return victims != nullptr ? victims->supernode_fraction : std::nullopt;
 }
 
+bool is_role_dependent(const ScenarioEvent& event) {
+  return get_supernode_fraction(event) || std::holds_alternative<WitnessRollbackEvent>(event.action);
+}
+
 std::uint64_t get_victim_bit(const Scenario& scenario, std::uint32_t event_index) {
   return std::uint64_t{1} << std::count_if(
-             scenario.events.begin(), scenario.events.begin() + event_index,
-             [](const ScenarioEvent& event) { return get_supernode_fraction(event).has_value(); });
+             scenario.events.begin(), scenario.events.begin() + event_index, is_role_dependent);
 }
 
 bool is_victim(const Workload& workload, std::uint32_t event_index, DeviceIndex host,

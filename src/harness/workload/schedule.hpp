@@ -7,7 +7,7 @@
 
 namespace cedarline::harness {
 
-/// The most events with a `supernode_fraction`: the bits of HostState::victim_mask.
+/// The most events whose victims depend on their role: the bits of HostState::victim_mask.
 inline constexpr std::size_t role_dependent_events_max = 64;
 
 enum class ActionKind : std::uint8_t {
@@ -21,6 +21,8 @@ enum class ActionKind : std::uint8_t {
   update_impairment,
   rebind,
   change_policy,
+  /// Copies the witness's state, for a later rollback.
+  back_up_witness,
 };
 
 /// A `clock_jump` has no action, because a peer has no wall clock among its inputs.
@@ -31,6 +33,7 @@ struct Action {
   StopCause stop_cause{};
   bool is_graceful = false;  ///< stop
   bool loses_state = false;  ///< start
+  bool rolls_back_witness = false;  ///< start
   std::uint32_t event_index = 0;
   /// Unless it is 0, the action happens only if this bit of HostState::victim_mask is set.
   std::uint64_t victim_bit = 0;
@@ -49,6 +52,8 @@ bool is_in_session(const Workload& workload, DeviceIndex host, TimePoint time);
 
 /// Returns the `supernode_fraction` of the event, if it has one.
 std::optional<double> get_supernode_fraction(const ScenarioEvent& event);
+/// Returns whether the event has a `supernode_fraction`, or hits witnesses.
+bool is_role_dependent(const ScenarioEvent& event);
 std::uint64_t get_victim_bit(const Scenario& scenario, std::uint32_t event_index);
 
 /// Draws whether an event that has victims hits `host`.

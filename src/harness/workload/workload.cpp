@@ -77,11 +77,10 @@ Workload::Workload(Scenario run_scenario, const WorkloadOptions& run_options,
       link_environment{scenario.link, scenario.seed, network.replicas, scenario.population.regions},
       default_config(make_peer_config(scenario, network, overlay::SupernodeMode::automatic)),
       opted_out_config(make_peer_config(scenario, network, overlay::SupernodeMode::never)) {
-  const std::size_t event_count = std::ranges::count_if(
-      scenario.events, [](const auto& event) { return get_supernode_fraction(event).has_value(); });
+  const std::size_t event_count = std::ranges::count_if(scenario.events, is_role_dependent);
   if (event_count > role_dependent_events_max) {
     throw InputError(std::to_string(event_count) +
-                     " events have a supernode_fraction; the limit is " +
+                     " events have a supernode_fraction or are a witness_rollback; the limit is " +
                      std::to_string(role_dependent_events_max));
   }
 }

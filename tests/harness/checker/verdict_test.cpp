@@ -136,6 +136,16 @@ TEST_F(VerdictRules, SafetyIsJudgedUnlessAMajorityOfDisksIsFaultyAtOnce) {
   EXPECT_TRUE(get_promise("durability").is_judged);
 }
 
+TEST_F(VerdictRules, SessionsAreJudgedWithUpToTwoRolledBackWitnesses) {
+  for (const DeviceIndex device : {0, 1, 1}) {
+    add_record(1s, device, record::WitnessRolledBack{});
+  }
+  EXPECT_TRUE(get_promise("no_stale_ring").is_judged);
+  add_record(2s, 2, record::WitnessRolledBack{});
+  EXPECT_EQ(get_promise("no_stale_ring").not_judged_reason, "3 witnesses were rolled back");
+  EXPECT_TRUE(get_promise("durability").is_judged);
+}
+
 TEST_F(VerdictRules, ScenarioWithoutExpectationsGetsTheDefaultBounds) {
   overrides = {"event.0={at = '1s', kind = 'rebind', fraction = 0.11}"};
   add_connected_call(5s);

@@ -15,6 +15,28 @@ TEST(RandomFaultsTest, SchedulesDuplicateAndReorder) {
   EXPECT_GT(scenario.link.reorder, 0);
 }
 
+TEST(RandomFaultsTest, OutagesCoverEveryNewFaultAndRollBackAtMostTwoWitnesses) {
+  const Scenario base = parse_scenario("duration = '120s'", "test");
+  std::set<std::string> features;
+  for (std::uint64_t seed = 0; seed < 200; ++seed) {
+    const Scenario scenario = draw_fault_scenario(base, seed, {.draws_outages = true});
+    features.insert(std::to_string(scenario.directory.replicas) + " replicas");
+    std::uint32_t rollback_count = 0;
+    for (const ScenarioEvent& event : scenario.events) {
+      features.emplace(event_kind_names.at(event.action.index()));
+      if (const auto* rollback = std::get_if<WitnessRollbackEvent>(&event.action)) {
+        rollback_count += rollback->count;
+      } else if (const auto* fault = std::get_if<DirectoryFaultEvent>(&event.action)) {
+        features.emplace(fault->lost_count > 0 ? "lost" : get_enum_name(fault->target));
+      }
+    }
+    EXPECT_LE(rollback_count, 2);
+  }
+  EXPECT_THAT(features,
+              testing::IsSupersetOf({"4 replicas", "6 replicas", "all", "majority", "lost",
+                                     "region_split", "witness_rollback", "restart", "suspend"}));
+}
+
 TEST(RandomFaultsTest, StormsCoverTheirLimitsAndKeepOverrides) {
   const Scenario base = parse_scenario("duration = '90s'", "test");
   const DrawOptions options{

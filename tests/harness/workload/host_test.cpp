@@ -23,6 +23,7 @@ class TestPlatform final : public HostPlatform, public RecordSink {
   Random& get_random() override { return random; }
   overlay::StateStore& get_state_store() override { return store; }
   void erase_state() override { ++erase_count; }
+  overlay::StateStore& get_backup_store() override { return backup_store; }
   void send_message(DeviceIndex, const HostMessage& message) override {
     messages.push_back(message);
   }
@@ -43,6 +44,7 @@ class TestPlatform final : public HostPlatform, public RecordSink {
 
   SeededRandom random{1};
   MemoryStateStore store;
+  MemoryStateStore backup_store;
   record::ProcessSampled totals;
   std::vector<Record> records;
   std::vector<HostMessage> messages;
@@ -113,6 +115,33 @@ TEST(HostTest, FrozenHostSendsNothing) {
   test.run_until(3min);
   EXPECT_GT(test.platform.packet_count, packet_count);
   EXPECT_THAT(test.platform.list_times<record::FreezeChanged>(), ElementsAre(10, 130));
+}
+
+TEST(HostTest, RollbackRestoresOnlyTheStateOfAWitnessThatTheArbiterSelects) {
+  using overlay::StateKey;
+  for (const bool is_victim : {false, true}) {
+    TestHost test(make_test_workload(
+        "[[event]]\nat = '10s'\nkind = 'witness_rollback'\ncount = 1\ndowntime = '1s'",
+        {"population.eligible_fraction=1", "nat={public=1, cone=0, symmetric=0, udp_blocked=0}"}));
+    const auto store_records = [&](std::uint8_t value) {
+      test.platform.store.store_record(StateKey::witness_table, Bytes{value});
+      test.platform.store.store_record(StateKey::rosters, Bytes{value});
+    };
+    test.run_until(-2s);
+    store_records(1);
+    test.run_until(5s);
+    store_records(2);
+    test.run_until(9900ms);
+    ASSERT_TRUE(std::holds_alternative<host_message::VictimQuery>(test.platform.messages.back().body));
+    test.host->handle_message(test.workload.measurement_start + 9900ms,
+                              {.body = host_message::VictimReply{0, is_victim}});
+    test.run_until(10'500ms);
+    EXPECT_EQ(test.host->is_running(), !is_victim);
+    test.run_until(11s);
+    EXPECT_EQ(test.platform.list_times<record::WitnessRolledBack>().size(), is_victim ? 1 : 0);
+    EXPECT_EQ(test.platform.store.load_record(StateKey::witness_table), Bytes(1, is_victim ? 1 : 2));
+    EXPECT_EQ(test.platform.store.load_record(StateKey::rosters), Bytes{2});
+  }
 }
 
 TEST(HostTest, ReplacementContinuesTheScheduleAndItsImpairments) {

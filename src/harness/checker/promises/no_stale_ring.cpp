@@ -8,8 +8,6 @@ namespace cedarline::harness::checker {
 namespace {
 
 constexpr Duration dial_reply_time_max = 5s;
-/// By then every permit of the directory has expired.
-constexpr Duration directory_permit_time_max = 3s;
 constexpr const char* late_reply_problem = "had no reply within 5 s";
 
 }  // namespace
@@ -44,11 +42,6 @@ void NoStaleRing::handle_record(const Device& device, const record::Ringing& rin
   if (dial.ringing_device == nullptr || device.user->index != dial.user) {
     dial.ringing_device = &device;
   }
-  const Duration outage_start =
-      device.status.is_isolated && device.impairment.is_cut_off_from_directory
-          ? std::min(device.isolations.back().min, state_.get_quorum_loss_time())
-          : state_.get_quorum_loss_time();
-  outage_ring_count_ += now > outage_start + directory_permit_time_max ? 1 : 0;
   if (device.is_replaced() &&
       now > device.replaced_at + state_.get_clock_error(device, *device.replaced_by)) {
     state_.add_violation(result_, device,
@@ -161,7 +154,6 @@ void NoStaleRing::add_findings(Findings& findings) {
   while (!rings_.empty()) {
     end_ring(rings_.begin());
   }
-  findings.counters["rings_without_directory"] = outage_ring_count_;
   findings.promises.push_back(result_);
 }
 

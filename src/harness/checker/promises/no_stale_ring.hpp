@@ -48,7 +48,6 @@ class NoStaleRing : public Analyzer {
 
   CallWindow<Dial> dials_{10s};
   Rings rings_;
-  std::uint64_t outage_ring_count_ = 0;
   PromiseResult result_{"no_stale_ring"};
 };
 
