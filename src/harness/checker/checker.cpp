@@ -42,8 +42,8 @@ struct Checker::Analyzers {
         std::tie(durability, sign_in_deadline, single_session, takeover_deadline, no_stale_ring,
                  call_continuity, storm_recovery, presence_lag, call_occupancy, call_setup,
                  audio_quality, time_to_callable, orphan_recovery, supernode_pool, directory_load,
-                 recovery_time, takeover_wait, witness_activity, network_traffic, client_counts, clock_agreement,
-                 verdict_rules));
+                 recovery_time, takeover_wait, witness_activity, network_traffic, client_counts,
+                 clock_agreement, verdict_rules));
   }
 
   void advance_time(Duration time) {

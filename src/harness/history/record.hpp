@@ -367,7 +367,8 @@ struct Record {
       record::RoleChanged, record::AudioStarted, record::AudioGap, record::AudioSummary,
       record::AttemptStarted, record::AttemptDatagramsSent, record::PrimaryChanged,
       record::MediaPathChanged, record::OverloadExit, record::VerificationsReused,
-      record::StartProbeOpened, record::LinkDescribed, record::AudioImpaired, record::WitnessSampled, record::WitnessRolledBack>;
+      record::StartProbeOpened, record::LinkDescribed, record::AudioImpaired,
+      record::WitnessSampled, record::WitnessRolledBack>;
 
   /// The harness's true time (not a peer's drifting clock) since an origin that all processes and
   /// hosts of the run share. It may be negative. Histories keep whole microseconds.

@@ -200,9 +200,10 @@ struct PolicyChangeEvent {
 };
 
 struct ScenarioEvent {
-  using Action = std::variant<RestartEvent, SuspendEvent, PartitionEvent, DegradeEvent, RebindEvent,
-                              ClockJumpEvent, CallSurgeEvent, DirectoryFaultEvent,
-                              PolicyChangeEvent, CrossTrafficEvent, RegionSplitEvent, WitnessRollbackEvent>;
+  using Action =
+      std::variant<RestartEvent, SuspendEvent, PartitionEvent, DegradeEvent, RebindEvent,
+                   ClockJumpEvent, CallSurgeEvent, DirectoryFaultEvent, PolicyChangeEvent,
+                   CrossTrafficEvent, RegionSplitEvent, WitnessRollbackEvent>;
 
   /// From the start of the measured period.
   Duration at{};

@@ -21,9 +21,9 @@ namespace {
 constexpr std::array<std::string_view, 4> safety_promises{"durability", "sign_in_deadline",
                                                           "single_session", "no_stale_ring"};
 /// The counters that show whether a schedule has exercised the witnesses.
-constexpr auto coverage_counters = std::to_array(
-    {"rings_without_directory", "witness_floor_acknowledgements", "witness_rollbacks", "sessions_replaced_across_split",
-     "stale_dials_without_directory"});
+constexpr auto coverage_counters =
+    std::to_array({"rings_without_directory", "witness_floor_acknowledgements", "witness_rollbacks",
+                   "sessions_replaced_across_split", "stale_dials_without_directory"});
 constexpr double log_fault_probability = 0.002;
 constexpr std::uint64_t progress_line_count = 20;
 constexpr std::size_t worst_storm_count = 5;

@@ -11,6 +11,7 @@
 #include "directory/core/account_import.hpp"
 #include "harness/engine/model_suite.hpp"
 #include "harness/engine/round_scheduler.hpp"
+#include "harness/workload/observed_uptimes.hpp"
 
 namespace cedarline::harness {
 namespace {
@@ -221,7 +222,10 @@ class ImportedAccounts final : public directory::SummaryIndex {
 
 SimulatedStore import_accounts(const Workload& workload, std::size_t thread_count) {
   const auto accounts = std::make_shared<ImportedAccounts>(workload, thread_count);
-  return SimulatedStore([accounts](ByteView key) { return accounts->get_value(key); }, accounts);
+  SimulatedStore store([accounts](ByteView key) { return accounts->get_value(key); }, accounts);
+  store_observed_uptimes(workload, store);
+  store.write_checkpoint();
+  return store;
 }
 
 }  // namespace cedarline::harness

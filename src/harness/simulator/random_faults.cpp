@@ -95,8 +95,9 @@ class ScheduleGenerator {
   void add_outage() {
     const DurationRange period = draw_outage_period();
     toml::table& event = add_period_event("directory_fault", period);
-    event.insert("fault", enum_names<DirectoryFault>[random_.draw_below(
-                              to_underlying(DirectoryFault::wipe_disk))]);
+    event.insert(
+        "fault",
+        enum_names<DirectoryFault>[random_.draw_below(to_underlying(DirectoryFault::wipe_disk))]);
     event.insert("target", random_.draw_bernoulli(0.5) ? "majority" : "all");
     event.insert("lost_count", random_.draw_bernoulli(0.2) ? 1 : 0);
     add_outage_companions(period, std::nullopt);
@@ -115,11 +116,11 @@ class ScheduleGenerator {
       const std::int64_t count =
           random_.draw_bernoulli(0.8) ? rolled_back_witnesses_max - rollback_count_ : 1;
       rollback_count_ += count;
-      confine_to_region(events_.emplace_back<toml::table>(
-          toml::table{{"kind", "witness_rollback"},
-                      {"at", format_milliseconds(outage.min + draw_length(100ms, base_.duration / 6))},
-                      {"count", count},
-                      {"downtime", draw_length_text(100ms, 3s)}}));
+      confine_to_region(events_.emplace_back<toml::table>(toml::table{
+          {"kind", "witness_rollback"},
+          {"at", format_milliseconds(outage.min + draw_length(100ms, base_.duration / 6))},
+          {"count", count},
+          {"downtime", draw_length_text(100ms, 3s)}}));
     }
   }
 

@@ -114,9 +114,13 @@ void SimulatedStore::scan_prefix(ByteView prefix, const Visitor& visitor) {
 void SimulatedStore::commit_revision(directory::Revision revision) {
   revision_ = revision;
   if (to_underlying(revision_) >= to_underlying(checkpoint_revision_) + revisions_per_checkpoint) {
-    checkpoint_revision_ = revision_;
-    undo_log_.clear();
+    write_checkpoint();
   }
+}
+
+void SimulatedStore::write_checkpoint() {
+  checkpoint_revision_ = revision_;
+  undo_log_.clear();
 }
 
 void SimulatedStore::revert_to_checkpoint() {

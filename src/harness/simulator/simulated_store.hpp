@@ -42,6 +42,7 @@ class SimulatedStore final : public directory::KeyValueStore, private directory:
   directory::Revision get_checkpoint_revision() const { return checkpoint_revision_; }
   const ReadCounts& get_read_counts() const { return read_counts_; }
 
+  void write_checkpoint();
   /// A crash: loses everything after the last checkpoint.
   void revert_to_checkpoint();
 

@@ -7,8 +7,10 @@
 #include "config/network_file.hpp"
 #include "config/values.hpp"
 #include "crypto/secure_random.hpp"
+#include "directory/disk/data_directory.hpp"
 #include "directory/replica/bulk_import.hpp"
 #include "directory/replica/cluster_files.hpp"
+#include "directory/store/rocks_store.hpp"
 #include "harness/history/merger.hpp"
 #include "harness/swarm/clock_sync.hpp"
 #include "harness/swarm/core_partition.hpp"
@@ -17,6 +19,7 @@
 #include "harness/swarm/run_directories.hpp"
 #include "harness/swarm/supervisor.hpp"
 #include "harness/workload/imported_account.hpp"
+#include "harness/workload/observed_uptimes.hpp"
 #include "runtime/clock.hpp"
 #include "runtime/sockets.hpp"
 
@@ -98,6 +101,12 @@ class Run {
       return make_imported_account(workload_.population, crypto::get_sodium_suite(),
                                    static_cast<UserIndex>(user));
     });
+    for (const fs::path& config_file : config_files) {
+      const directory::DataDirectory data_directory(
+          directory::load_replica_config(config_file).data_directory);
+      directory::RocksStore store(data_directory.get_store_path());
+      store_observed_uptimes(workload_, store);
+    }
   }
 
   void run_processes(std::optional<TimePoint> warm_up_start) const {

@@ -80,6 +80,7 @@ enum class Stream : std::uint8_t {
   capacity,
   boot,
   busy_delay,
+  session_age,
 };
 
 }  // namespace cedarline::harness

@@ -344,7 +344,8 @@ record::ImpairmentChanged Host::set_impairment(const Impairment& impairment) {
   return change;
 }
 
-// The host's own draw stands if the arbiter's reply is lost. Witnesses have one arbiter, and no draw.
+// The host's own draw stands if the arbiter's reply is lost. Witnesses have one arbiter, and no
+// draw.
 void Host::select_victim(std::uint32_t event_index) {
   const Workload& workload = device_.get_workload();
   if (std::holds_alternative<WitnessRollbackEvent>(workload.scenario.events[event_index].action)) {
@@ -377,7 +378,9 @@ void Host::answer_victim_query(DeviceIndex sender, std::uint32_t event_index) {
   const double fraction = get_supernode_fraction(event).value_or(0);
   const std::uint32_t count = ++(*victim_query_counts_)[event_index];
   const auto* rollback = std::get_if<WitnessRollbackEvent>(&event.action);
-  const bool is_hit = rollback != nullptr ? count <= rollback->count : std::round(count * fraction) > std::round((count - 1) * fraction);
+  const bool is_hit = rollback != nullptr
+                          ? count <= rollback->count
+                          : std::round(count * fraction) > std::round((count - 1) * fraction);
   device_.send_message(sender, host_message::VictimReply{event_index, is_hit});
 }
 

@@ -50,7 +50,7 @@ void visit_churn(const Workload& workload, DeviceIndex host, TimePoint end, Visi
   const double reserve_count = workload.population.get_first_device_count() - settings.online;
   const double absence_seconds = std::max(
       to_seconds(settings.mean_session) * reserve_count / settings.online, absence_seconds_min);
-  SeededRandom random(hash_integers(workload.scenario.seed, Stream::churn, host));
+  SeededRandom random = make_churn_random(workload, host);
   bool is_online = host < settings.online;
   TimePoint time = workload.measurement_start +
                    (is_online ? draw_session_remainder(random, settings.mean_session)
@@ -354,7 +354,8 @@ std::optional<double> get_supernode_fraction(const ScenarioEvent& event) {
 }
 
 bool is_role_dependent(const ScenarioEvent& event) {
-  return get_supernode_fraction(event) || std::holds_alternative<WitnessRollbackEvent>(event.action);
+  return get_supernode_fraction(event) ||
+         std::holds_alternative<WitnessRollbackEvent>(event.action);
 }
 
 std::uint64_t get_victim_bit(const Scenario& scenario, std::uint32_t event_index) {

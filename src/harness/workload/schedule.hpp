@@ -31,8 +31,8 @@ struct Action {
   ActionKind kind{};
   StartCause start_cause{};
   StopCause stop_cause{};
-  bool is_graceful = false;  ///< stop
-  bool loses_state = false;  ///< start
+  bool is_graceful = false;         ///< stop
+  bool loses_state = false;         ///< start
   bool rolls_back_witness = false;  ///< start
   std::uint32_t event_index = 0;
   /// Unless it is 0, the action happens only if this bit of HostState::victim_mask is set.

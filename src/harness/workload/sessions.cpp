@@ -31,4 +31,18 @@ supernode::UptimeHistory draw_uptime_history(const Workload& workload, DeviceInd
   return history;
 }
 
+// The joint density of age and remainder depends only on their sum, so a long remainder goes with a
+// long age, as it does in a run that has lasted for days.
+Duration draw_session_age(const Workload& workload, DeviceIndex host) {
+  const Duration mean = workload.scenario.population.mean_session;
+  if (mean == Duration{} || workload.population.get_profile(host).is_flaky) {
+    return draw_uptime_history(workload, host).initial_uptime;
+  }
+  SeededRandom churn_random = make_churn_random(workload, host);
+  const Duration remainder = draw_session_remainder(churn_random, mean);
+  SeededRandom random(hash_integers(workload.scenario.seed, Stream::session_age, host));
+  return draw_lomax(random, session_shape,
+                    to_seconds(mean) * (session_shape - 1) + to_seconds(remainder));
+}
+
 }  // namespace cedarline::harness

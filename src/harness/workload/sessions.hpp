@@ -21,6 +21,15 @@ inline Duration draw_session_remainder(Random& random, Duration mean) {
   return draw_lomax(random, session_shape - 1, to_seconds(mean) * (session_shape - 1));
 }
 
+/// Returns the stream of the host's churn. For a host that starts online, its first draw is the
+/// remainder of its session.
+inline SeededRandom make_churn_random(const Workload& workload, DeviceIndex host) {
+  return SeededRandom(hash_integers(workload.scenario.seed, Stream::churn, host));
+}
+
+/// Returns how long a host that starts online had been so before the run.
+Duration draw_session_age(const Workload& workload, DeviceIndex host);
+
 /// Returns the history with which `host` first starts.
 supernode::UptimeHistory draw_uptime_history(const Workload& workload, DeviceIndex host);
 

@@ -132,14 +132,16 @@ TEST(HostTest, RollbackRestoresOnlyTheStateOfAWitnessThatTheArbiterSelects) {
     test.run_until(5s);
     store_records(2);
     test.run_until(9900ms);
-    ASSERT_TRUE(std::holds_alternative<host_message::VictimQuery>(test.platform.messages.back().body));
+    ASSERT_TRUE(
+        std::holds_alternative<host_message::VictimQuery>(test.platform.messages.back().body));
     test.host->handle_message(test.workload.measurement_start + 9900ms,
                               {.body = host_message::VictimReply{0, is_victim}});
     test.run_until(10'500ms);
     EXPECT_EQ(test.host->is_running(), !is_victim);
     test.run_until(11s);
     EXPECT_EQ(test.platform.list_times<record::WitnessRolledBack>().size(), is_victim ? 1 : 0);
-    EXPECT_EQ(test.platform.store.load_record(StateKey::witness_table), Bytes(1, is_victim ? 1 : 2));
+    EXPECT_EQ(test.platform.store.load_record(StateKey::witness_table),
+              Bytes(1, is_victim ? 1 : 2));
     EXPECT_EQ(test.platform.store.load_record(StateKey::rosters), Bytes{2});
   }
 }

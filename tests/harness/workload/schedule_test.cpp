@@ -103,6 +103,24 @@ TEST(ScheduleTest, FlakyPeersCrashAndHaveThatHistory) {
   }
 }
 
+TEST(ScheduleTest, OldSessionsLastAsLongAsTheModelOfChurnSays) {
+  const Workload workload = make_test_workload(
+      "", {"population.online=20000", "population.accounts=100000", "population.mean_session=1h",
+           "population.flaky_eligible_fraction=0"});
+  double old_count = 0;
+  double surviving_count = 0;
+  for (DeviceIndex host = 0; host < 20'000; ++host) {
+    if (draw_session_age(workload, host) > 6h) {
+      ++old_count;
+      SeededRandom random = make_churn_random(workload, host);
+      surviving_count += draw_session_remainder(random, 1h) > 1h ? 1 : 0;
+    }
+  }
+  // The share that is older than t is (1 + t / 1.5 h)^-1.5.
+  EXPECT_NEAR(old_count / 20'000, std::pow(1.5 / 7.5, 1.5), 0.01);
+  EXPECT_NEAR(surviving_count / old_count, std::pow(7.5 / 8.5, 1.5), 0.03);
+}
+
 TEST(ScheduleTest, OverlappingImpairmentsCombine) {
   const Workload workload = make_test_workload(R"([[event]]
     at = "10s"

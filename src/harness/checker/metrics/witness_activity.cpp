@@ -7,7 +7,8 @@ constexpr Duration directory_permit_time_max = 3s;
 
 }  // namespace
 
-void WitnessActivity::handle_record(const Device& /*device*/, const record::WitnessSampled& sample) {
+void WitnessActivity::handle_record(const Device& /*device*/,
+                                    const record::WitnessSampled& sample) {
   // A sample that begins in the warm-up holds some of its traffic.
   if (sample.interval_ms == 0 ||
       !state_.is_measured(state_.get_time() - std::chrono::milliseconds(sample.interval_ms))) {
@@ -40,7 +41,8 @@ void WitnessActivity::handle_record(const Device& device, const record::CallDial
   };
   const User* callee = state_.find_user(dial.user);
   if (is_without_directory(device) &&
-      (is_stale(&device) || (callee != nullptr && std::ranges::any_of(callee->devices, is_stale)))) {
+      (is_stale(&device) ||
+       (callee != nullptr && std::ranges::any_of(callee->devices, is_stale)))) {
     ++stale_dial_count_;
   }
 }
