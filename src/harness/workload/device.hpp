@@ -58,6 +58,7 @@ class Device final : private Transport, private overlay::PasswordHasher {
   /// From an observer on a busy machine: the peer gets `command` before the inputs that wait.
   void send_command_first(CommandId id, const Command& command);
   bool is_busy() const;
+  bool is_witness() const { return witness_meter_->is_active(now_); }
   void send_audio(CallId call, ByteView frame);
   void set_queue_delay(Duration delay) { peer_->set_queue_delay(get_peer_time(), delay); }
   void handle_packet(MappingId mapping, const Endpoint& source, ByteView datagram);

@@ -34,10 +34,6 @@ void copy_witness_state(overlay::StateStore& source, overlay::StateStore& destin
   }
 }
 
-bool has_witness_table(overlay::StateStore& store) {
-  return !store.load_record(overlay::StateKey::witness_table).value_or(Bytes{}).empty();
-}
-
 const Policy& get_policy(const Workload& workload, const Action& action) {
   return std::get<PolicyChangeEvent>(workload.scenario.events[action.event_index].action).policy;
 }
@@ -349,7 +345,7 @@ record::ImpairmentChanged Host::set_impairment(const Impairment& impairment) {
 void Host::select_victim(std::uint32_t event_index) {
   const Workload& workload = device_.get_workload();
   if (std::holds_alternative<WitnessRollbackEvent>(workload.scenario.events[event_index].action)) {
-    if (is_usable() && has_witness_table(device_.get_platform().get_backup_store())) {
+    if (is_usable() && device_.is_witness()) {
       device_.send_message(find_arbiter(workload.population, 0),
                            host_message::VictimQuery{event_index});
     }

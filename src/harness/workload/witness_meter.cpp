@@ -11,6 +11,7 @@ namespace cedarline::harness {
 namespace {
 
 constexpr Duration sample_interval_min = 10s;
+constexpr Duration silence_max = 30s;
 constexpr std::size_t ip_udp_header_size = 28;
 
 }  // namespace
@@ -33,6 +34,10 @@ std::optional<record::WitnessSampled> WitnessMeter::add_datagram(TimePoint now, 
         std::ranges::count(report->fences(), 0U, &directory::proto::FenceResult::wait_ms);
   }
   return finished_sample;
+}
+
+bool WitnessMeter::is_active(TimePoint now) const {
+  return interval_start_ <= now && now < interval_start_ + sample_interval_min + silence_max;
 }
 
 }  // namespace cedarline::harness

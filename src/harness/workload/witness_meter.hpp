@@ -14,6 +14,8 @@ class WitnessMeter {
 
   /// Returns the sample that ends before this datagram, if one is due.
   std::optional<record::WitnessSampled> add_datagram(TimePoint now, ByteView datagram);
+  /// Returns whether the peer has lately sent as a witness.
+  bool is_active(TimePoint now) const;
 
  private:
   TimePoint interval_start_ = no_deadline;

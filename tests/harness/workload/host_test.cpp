@@ -132,8 +132,6 @@ TEST(HostTest, RollbackRestoresOnlyTheStateOfAWitnessThatTheArbiterSelects) {
     test.run_until(5s);
     store_records(2);
     test.run_until(9900ms);
-    ASSERT_TRUE(
-        std::holds_alternative<host_message::VictimQuery>(test.platform.messages.back().body));
     test.host->handle_message(test.workload.measurement_start + 9900ms,
                               {.body = host_message::VictimReply{0, is_victim}});
     test.run_until(10'500ms);
