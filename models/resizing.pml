@@ -1,6 +1,7 @@
 /*
- * Changes of the replica count (docs/recovery.md), between 3 and 5, while replicas
- * crash, are removed as absent, and return. reconfiguration.pml checks the order of the steps of a
+ * Changes of the replica count (docs/recovery.md), between SMALL and LARGE, of 3 to 6, while replicas
+ * crash, are removed as absent, and return as learners. With equal counts, only those happen.
+ * reconfiguration.pml checks the order of the steps of a
  * removal and a return, so here a membership change takes effect at once.
  *
  * One committed configuration, at any point of the history, is chosen as `old`. In each later state,
@@ -13,15 +14,25 @@
  *   RAISE_ON_A_MAJORITY    the count rises once a majority of the new count has the configuration
  *   LATE_ADDRESS_USE       a replica counts the added addresses only once the count has risen
  *   UNSTORED_REDUCTION     voters are removed before a majority has stored the lower count
+ * And with an even count, whose formation may lack one participant:
+ *   ABSENCE_IN_ADDITION    it may also once an added replica participates (4 and 5)
+ *   UNANNOUNCED_REDUCTION  the count falls before a configuration has forbidden that (5 and 6)
+ *   RAISE_WITHOUT_VOTERS   the count rises to 6 with five voters (5 and 6)
+ *   UNBOUNDED_REMOVAL      the participants shrink to a majority, so that none may be missing (6)
  */
 
-#define N 5
+#ifndef SMALL
+#define SMALL 3
+#define LARGE 5
+#endif
 #define BIT(i) (1 << (i))
 #define RANGE(count) (BIT(count) - 1)
 #define HAS(set, i) (((set) & BIT(i)) != 0)
 #define IS_SUBSET(set, superset) (((set) & ~(superset)) == 0)
-#define COUNT(set) (HAS(set, 0) + HAS(set, 1) + HAS(set, 2) + HAS(set, 3) + HAS(set, 4))
+#define COUNT(set) (HAS(set, 0) + HAS(set, 1) + HAS(set, 2) + HAS(set, 3) + HAS(set, 4) + HAS(set, 5))
 #define MAJORITY(count) ((count) / 2 + 1)
+#define FAULTY_MAX(count) (((count) - 1) / 2)
+#define MISSING_MAX(count) (MAJORITY(count) - FAULTY_MAX(count) - 1)
 
 byte initial_count;
 byte target;
@@ -29,6 +40,7 @@ byte target;
 /* The last committed configuration, and the running voters that have stored it or its lower count. */
 byte count;
 byte participants;
+bool needs_all;
 byte stored;
 byte with_count;
 
@@ -42,6 +54,7 @@ byte with_all_addresses;
 /* old_count is 0 until it is chosen. */
 byte old_count;
 byte old_participants;
+bool old_needs_all;
 bool is_old_replaced;
 /* The disks that have a newer configuration than `old`. */
 byte newer;
@@ -62,8 +75,29 @@ hidden byte faulty;
 
 #ifdef RAISE_ON_A_MAJORITY
 #define STORED_COUNT_MIN MAJORITY(target)
-#else
+#elif defined(RAISE_WITHOUT_VOTERS)
 #define STORED_COUNT_MIN (MAJORITY(target) + 1)
+#else
+#define STORED_COUNT_MIN (2 * (MAJORITY(target) - 1))
+#endif
+
+#ifdef ABSENCE_IN_ADDITION
+#define IS_OLD_SETTLED (!old_needs_all)
+#else
+#define IS_OLD_SETTLED (!old_needs_all && IS_SUBSET(old_participants, RANGE(old_count)))
+#endif
+
+#ifdef UNANNOUNCED_REDUCTION
+#define NEEDS_ANNOUNCEMENT false
+#else
+#define NEEDS_ANNOUNCEMENT (target < count && MISSING_MAX(count) > 0)
+#endif
+
+#ifdef UNBOUNDED_REMOVAL
+#define MAY_LEAVE(index) true
+#else
+#define MAY_LEAVE(index) (MISSING_MAX(count) == 0 || \
+                          COUNT(participants & RANGE(count) & ~BIT(index)) > MAJORITY(count))
 #endif
 
 #ifdef LATE_ADDRESS_USE
@@ -72,10 +106,13 @@ hidden byte faulty;
 #define USES_ADDED_ADDRESSES (!IS_SUBSET(participants, RANGE(initial_count)))
 #endif
 
+/* A formation takes the lower count from one disk, and drops the placeholder of the higher one. */
+#define MAY_FORM_EARLY (MISSING_MAX(initial_count) > 0 && IS_SUBSET(participants, RANGE(count)))
+
 #ifdef UNSTORED_REDUCTION
 #define IS_COUNT_STORED true
 #else
-#define IS_COUNT_STORED (COUNT(with_count) >= QUORUM_SIZE)
+#define IS_COUNT_STORED (COUNT(with_count) >= QUORUM_SIZE || MAY_FORM_EARLY)
 #endif
 
 inline commit_configuration() {
@@ -99,14 +136,15 @@ inline check_formations(current) {
      /* The disks that must be faulty for these offers to lack the last write. */
      faulty = offering & (newer | current & old_participants);
      if
-     :: IS_SUBSET(old_participants, offering) &&
+     :: COUNT(old_participants & ~offering) <= (IS_OLD_SETTLED -> MISSING_MAX(old_count) : 0) &&
         (old_count == ADDRESS_COUNT || (old_participants & with_all_addresses) == 0 ||
          COUNT(offering) >= OFFER_COUNT_MIN) ->
-        assert(COUNT(faulty) >= MAJORITY(count))
+        assert(COUNT(faulty) > FAULTY_MAX(count))
      :: else
      fi;
      /* The loss condition that `status` reports. */
-     assert(COUNT(faulty) + COUNT(old_participants & ~offering) >= MAJORITY(old_count));
+     assert(COUNT(faulty) + COUNT(old_participants & ~offering) >= MAJORITY(old_count) ||
+            old_needs_all);
      offering++
   od
 }
@@ -131,8 +169,9 @@ end:
        commit_configuration()
      }
   :: d_step {
-       HAS_QUORUM && HAS(participants & ~voters, self) && stored == running ->
+       HAS_QUORUM && HAS(participants & ~voters, self) && stored == running && MAY_LEAVE(self) ->
        participants = participants & ~BIT(self);
+       assert(COUNT(participants) >= MAJORITY(count) + MISSING_MAX(count));
        commit_configuration()
      }
   :: d_step {
@@ -165,12 +204,10 @@ init {
   byte index;
   atomic {
     if
-    :: initial_count = 3
-    :: initial_count = 5
-    fi;
-    if
-    :: initial_count != 3 -> target = 3
-    :: initial_count != 5 -> target = 5
+#ifndef ONLY_REDUCTION
+    :: initial_count = SMALL; target = LARGE
+#endif
+    :: initial_count = LARGE; target = SMALL
     fi;
     count = initial_count;
     quorum_count = count;
@@ -186,12 +223,23 @@ init {
   }
 end:
   do
-  :: d_step { old_count == 0 -> old_count = count; old_participants = participants }
+  :: d_step {
+       old_count == 0 ->
+       old_count = count;
+       old_participants = participants;
+       old_needs_all = needs_all
+     }
+  /* The operator may also cancel the reduction. */
+  :: d_step { HAS_QUORUM && NEEDS_ANNOUNCEMENT -> needs_all = !needs_all; commit_configuration() }
   :: d_step {
        HAS_QUORUM && count != target &&
        IS_SUBSET(RANGE(target) & ~(IS_ADDITION -> RANGE(count) : 0), stored) &&
-       (!IS_ADDITION || COUNT(stored) >= STORED_COUNT_MIN) ->
+       (!IS_ADDITION || COUNT(stored) >= STORED_COUNT_MIN) &&
+       (!NEEDS_ANNOUNCEMENT || needs_all && COUNT(stored) >= MAJORITY(count)) ->
+       /* etcd's quorum stays as it is, so the voters must suffice for the new count. */
+       assert(QUORUM_SIZE >= MAJORITY(target));
        count = target;
+       needs_all = false;
        quorum_count = (IS_ADDITION -> count : quorum_count);
        commit_configuration()
      }
