@@ -25,7 +25,7 @@ def main() -> int:
     parser.add_argument("--seed", type=int, default=1, help="of the actions and faults [1]")
     parser.add_argument("--seconds", type=float, default=360, help="the fault period [360]")
     parser.add_argument("--users", type=int, default=12, help="each has three devices [12]")
-    parser.add_argument("--replicas", type=int, choices=[3, 5], default=3)
+    parser.add_argument("--replicas", type=int, choices=[3, 4, 5, 6], default=3)
     parser.add_argument("--in-namespaces", action="store_true", help=argparse.SUPPRESS)
     arguments = parser.parse_args()
     if not 2 <= arguments.users <= MAX_USER_COUNT:

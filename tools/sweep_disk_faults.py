@@ -32,6 +32,7 @@ def main() -> int:
     parser.add_argument("--trials", type=int, default=1000, help="[1000]")
     parser.add_argument("--jobs", type=int, default=8, choices=range(1, 65), metavar="1..64",
                         help="concurrent trials, each with up to 1 GB of files [8]")
+    parser.add_argument("--replicas", type=int, choices=[3, 4, 5, 6], help="[3 or 5, by the seed]")
     arguments = parser.parse_args()
     arguments.out.mkdir(parents=True, exist_ok=True)
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.trials)
@@ -39,7 +40,8 @@ def main() -> int:
           multiprocessing.Pool(arguments.jobs, initialize_worker) as pool):
         results_file.seek(0)
         outcomes = {result["seed"]: result["outcome"] for result in map(json.loads, results_file)}
-        for result in pool.imap_unordered(functools.partial(run_trial, arguments.out.resolve()),
+        run_seed = functools.partial(run_trial, arguments.out.resolve(), arguments.replicas)
+        for result in pool.imap_unordered(run_seed,
                                           [seed for seed in seeds if seed not in outcomes]):
             print(json.dumps(result), file=results_file)
             outcomes[result["seed"]] = result["outcome"]

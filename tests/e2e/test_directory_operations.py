@@ -188,7 +188,7 @@ def test_bad_arguments_and_configurations_are_refused(cluster: Cluster, tmp_path
     replica = cluster.replicas[0]
     addresses = [f"{replica.host}:{port}" for port in (8000, 8004, 8010)]
     check_refusal("exists already", "init", "--dir", tmp_path, "--replica", addresses[0])
-    check_refusal("1, 3 or 5", "init", "--dir", tmp_path / "new", "--replica", *addresses[:2])
+    check_refusal("1 or 3 to 6", "init", "--dir", tmp_path / "new", "--replica", *addresses[:2])
     check_refusal("consecutive ports", "init", "--dir", tmp_path / "new", "--replica", *addresses)
     check_refusal(str(replica.directory / "run"), "directory", "--config", replica.config_file)
     replica.config_file.write_text("thread = 2\n" + replica.config_file.read_text())

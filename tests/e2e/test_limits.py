@@ -55,10 +55,10 @@ def test_options() -> None:
         ("up --dir output --replicas 6", "{1,3,5}"),
         ("up --dir output --supernodes 257", "256"),
         ("up --dir output --base-port 65518", "port"),
-        ("init --dir output --replica 127.0.0.1:7400 127.0.0.2:7400", "1, 3 or 5"),
+        ("init --dir output --replica 127.0.0.1:7400 127.0.0.2:7400", "1 or 3 to 6"),
         ("init --dir output --replica 127.0.0.1:65532", "port"),
         (f"{SIMULATE} --media-sample 1.01", "--media-sample"),
-        ("storm demo.toml --out output --set directory.replicas=7", "1, 3 or 5"),
+        ("storm demo.toml --out output --set directory.replicas=7", "1 or 3 to 6"),
     ]:
         check_refusal(command_line, expected_cause)
 

@@ -1,6 +1,7 @@
 """The real commands in a seeded order, between crashes and outdated or foreign machines.
 
-CEDARLINE_PROCEDURE_SEEDS="FIRST END" selects other seeds. RandomProceduresTest runs far more seeds
+CEDARLINE_PROCEDURE_SEEDS="FIRST END" selects other seeds, and CEDARLINE_PROCEDURE_COUNTS="3 4 6"
+other replica counts, of which a run starts with the first. RandomProceduresTest runs far more seeds
 in simulated time, but on models of the commands, and without keys.
 """
 
@@ -26,6 +27,7 @@ from test_key_files import KEY_FILE, STEPS, is_reload_accepted
 from test_resize import add_replicas, grow_by_restore, remove_replicas, shrink_by_restore
 
 SEEDS = range(*map(int, os.environ.get("CEDARLINE_PROCEDURE_SEEDS", "0 1").split()))
+REPLICA_COUNTS = list(map(int, os.environ.get("CEDARLINE_PROCEDURE_COUNTS", "3 1 5").split()))
 SIGNED_FILES = (KEY_FILE, "network.toml")
 WRITE_INTERVAL = 0.2
 
@@ -147,6 +149,10 @@ class ProcedureRun:
         self.cluster.write_contacts(excluded[0], 3)
         kill_replicas(self.replicas)
         self.start_gradually(survivors)
+        if len(self.replicas) % 2 == 0 and len(excluded) == 1:
+            wait_until_serving(survivors)
+            self.start_gradually(excluded)
+            return
         for replica in survivors:
             replica.wait_for_state("waiting for")
         result = run_cedarline("recover", "--config", survivors[0].config_file,
@@ -161,7 +167,7 @@ class ProcedureRun:
 
     def change_count(self) -> None:
         previous_count = len(self.replicas)
-        count = self.random.choice([count for count in (1, 3, 5) if count != previous_count])
+        count = self.random.choice(sorted(set(REPLICA_COUNTS) - {previous_count}))
         for replica in self.removed[:max(count - previous_count, 0)]:
             replica.stop_process()
             replica.config_file.unlink()  # It returns with its old data_dir.
@@ -198,7 +204,7 @@ class ProcedureRun:
         """They run with their outdated keys and addresses, until the operator replaces those."""
         candidates = [replica for replica in self.replicas
                       if replica.directory in self.machine_copies]
-        outdated = self.draw_subset(candidates, len(self.replicas) // 2)
+        outdated = self.draw_subset(candidates, (len(self.replicas) - 1) // 2)
         paths = [replica.directory / name for replica in outdated
                  for name in (*SIGNED_FILES, "replica.toml")]
         texts = [path.read_text() for path in paths]
@@ -215,7 +221,7 @@ class ProcedureRun:
             self.start_gradually(outdated)
 
     def install_foreign_data(self) -> None:
-        mistaken = self.draw_subset(self.replicas, len(self.replicas) // 2)
+        mistaken = self.draw_subset(self.replicas, (len(self.replicas) - 1) // 2)
         kill_replicas(self.replicas)
         for replica in mistaken:
             copy_directory(self.foreign_data, replica.data_directory)
@@ -233,7 +239,7 @@ class ProcedureRun:
 def test_only_an_operator_loses_writes_and_epochs_rise(tmp_path: Path, seed: int) -> None:
     with Cluster(tmp_path / "foreign", 1) as foreign:
         start_replicas(foreign.replicas)
-    with Cluster(tmp_path / "own") as cluster:
+    with Cluster(tmp_path / "own", REPLICA_COUNTS[0]) as cluster:
         cluster.import_accounts()
         start_replicas(cluster.replicas)
         ProcedureRun(cluster, foreign.replicas[0].data_directory, seed).run_procedures()

@@ -345,7 +345,7 @@ def test_unsafe_changes_are_refused(cluster: Cluster, tmp_path: Path) -> None:
         assert result.returncode == 2 and expected_message in result.stderr, result.stderr
         assert first.config_file.read_text() == original_text
 
-    check_refusal("1, 3 or 5", hosts[:1])
+    check_refusal("1 or 3 to 6", [f"{cluster.subnet}.{number}" for number in range(4, 8)])
     check_refusal("consecutive ports", [hosts[0], first.host])
     follower = cluster.list_leader_first()[-1]
     follower.stop_process()

@@ -88,7 +88,7 @@ class FaultInjector:
         if self.random.random() < 0.5:
             leader = self.deployment.find_leader()
             replicas.sort(key=lambda replica: replica is not leader)
-        minority = replicas[:len(replicas) // 2]
+        minority = replicas[:(len(replicas) - 1) // 2]
         self.log_step("choose_minority", minority)
         return minority
 

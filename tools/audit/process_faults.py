@@ -155,7 +155,7 @@ class ProcessFaults:
         absent = self._injector.choose_subset(self._injector.choose_minority())
         restarted = self._injector.choose_subset(
             [replica for replica in self._replicas if replica not in absent])
-        faulty_count = self._random.randint(0, len(self._replicas) // 2)
+        faulty_count = self._random.randint(0, (len(self._replicas) - 1) // 2)
         with self._stop_nodes(absent, []):
             time.sleep(REMOVAL_DELAY)
             self._restart_nodes(restarted, restarted[:faulty_count])

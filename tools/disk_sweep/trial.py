@@ -25,25 +25,33 @@ class LostWriteError(Exception):
 
 
 class Trial:
-    def __init__(self, seed: int) -> None:
+    def __init__(self, seed: int, replica_count: int | None) -> None:
         self.generator = generator = random.Random(seed)
-        self.replica_count = generator.choice([3, 3, 3, 3, 3, 5])
+        drawn_count = generator.choice([3, 3, 3, 3, 3, 5])
+        self.replica_count = replica_count or drawn_count
         self.schedule, = generator.choices(list(SCHEDULE_WEIGHTS), list(SCHEDULE_WEIGHTS.values()))
         self.history = generator.choice(["first_start", "rejoined", "second_generation"])
-        minority_size = self.replica_count // 2
+        minority_size = (self.replica_count - 1) // 2
         indexes = generator.sample(range(self.replica_count), self.replica_count)
         if generator.random() < 0.5:
             # Replica 0 is the source of a seed if all logs are equally long.
             indexes.sort(key=bool)
         self.damages = {index: Damage(generator) for index in indexes[:minority_size]}
         # They miss the last writes, which then survive on one disk only.
-        self.lagging_indexes = indexes[minority_size:-1] if generator.random() < 0.4 else []
+        self.lagging_indexes = (indexes[minority_size:2 * minority_size]
+                                if generator.random() < 0.4 else [])
         self.writer_index = indexes[-1]
         self.has_second_fault = generator.random() < 0.25
+        # After the power loss, an even count first serves without this sound replica.
+        self.missing_index = None
+        if (self.replica_count % 2 == 0 and self.schedule == "power_loss"
+                and not any(damage.is_whole_disk() for damage in self.damages.values())):
+            self.missing_index = indexes[-2]
 
     def describe_plan(self) -> Message:
         return {"replicas": self.replica_count, "schedule": self.schedule, "history": self.history,
                 "lagging": self.lagging_indexes, "has_second_fault": self.has_second_fault,
+                "missing": self.missing_index,
                 "damage": [{"replica": index, **damage.description}
                            for index, damage in self.damages.items()]}
 
@@ -79,6 +87,12 @@ class Trial:
         for index, damage in self.damages.items():
             with disks[index].pause_replica():
                 damage.apply_to(disks[index], old_contents)
+        if self.missing_index is not None:
+            present = [replica for index, replica in enumerate(replicas)
+                       if index != self.missing_index]
+            start_stopped_replicas(present)
+            writer.process.kill()
+            check_writes(cluster, present)
         start_stopped_replicas(replicas)
         if self.schedule == "running_then_power_loss":
             write_for(cluster, writer, self.generator.uniform(0, 1))
@@ -97,7 +111,9 @@ class Trial:
         if self.has_second_fault:
             # It would exceed the minority if the repair were incomplete.
             cut_power(disks)
-            for replica in [disk.replica for disk in disks if disk not in faulty_disks][1:]:
+            repaired_count = len(faulty_disks)
+            for replica in [disk.replica for disk in disks
+                            if disk not in faulty_disks][-repaired_count:]:
                 replica.wipe_disk()
             start_stopped_replicas(replicas)
             check_writes(cluster, replicas)
@@ -134,11 +150,11 @@ def check_writes(cluster: Cluster, replicas: list[Replica]) -> None:
             raise LostWriteError(f"{replica.directory.name} lacks {len(lost_contacts)} writes")
 
 
-def run_trial(output_directory: Path, seed: int) -> Message:
+def run_trial(output_directory: Path, replica_count: int | None, seed: int) -> Message:
     """Return the result. The files of a failed trial are kept."""
     directory = output_directory / f"seed-{seed}"
     shutil.rmtree(directory, ignore_errors=True)
-    trial = Trial(seed)
+    trial = Trial(seed, replica_count)
     result: Message = {"seed": seed, "outcome": "passed"}
     start_time = time.monotonic()
     with Cluster(directory, trial.replica_count) as cluster:

@@ -45,8 +45,9 @@ void add_init_command(CLI::App& app) {
   const auto root = add_path_option(command, "--dir", "Where to create them");
   const auto addresses = std::make_shared<std::vector<std::string>>();
   command
-      .add_option("--replica", *addresses,
-                  "The client address of each of 1, 3 or 5 replicas; it uses the next 4 ports too")
+      .add_option(
+          "--replica", *addresses,
+          "The client address of each of 1 or 3 to 6 replicas; it uses the next 4 ports too")
       ->type_name("HOST:PORT")
       ->required();
   const auto cost = std::make_shared<crypto::PasswordCost>();

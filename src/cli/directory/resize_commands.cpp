@@ -78,7 +78,7 @@ void add_resize_commands(CLI::App& app) {
       ->required();
   addition.callback([arguments] { run_addition(*arguments); });
   removal.add_option("--keep", arguments->remaining_count, "The number of replicas that remain")
-      ->check(CLI::IsMember({1, 3}))
+      ->check(CLI::IsMember({1, 3, 4, 5}))
       ->required();
   removal.callback([arguments] { run_removal(*arguments); });
 }

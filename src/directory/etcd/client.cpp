@@ -298,19 +298,14 @@ std::vector<recovery::Member> Client::list_members() {
           .members());
 }
 
-std::vector<recovery::Member> Client::add_learner(const recovery::MemberAddress& address) {
+std::vector<recovery::Member> Client::add_member(const recovery::MemberAddress& address,
+                                                 bool is_learner) {
   api::MemberAddRequest request;
   request.add_peer_urls(format_peer_url(address));
-  request.set_is_learner(true);
+  request.set_is_learner(is_learner);
   return to_members(
       call_member(state_->cluster, &api::Cluster::Stub::MemberAdd, request, request_timeout)
           .members());
-}
-
-void Client::add_placeholder() {
-  api::MemberAddRequest request;
-  request.add_peer_urls(format_peer_url(recovery::placeholder_address));
-  call_member(state_->cluster, &api::Cluster::Stub::MemberAdd, request, request_timeout);
 }
 
 void Client::promote_learner(std::uint64_t member_id) {

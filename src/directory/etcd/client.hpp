@@ -27,8 +27,8 @@ class Client final : public MemberClient {
   void write_configuration(std::uint64_t expected_revision,
                            const recovery::Configuration& configuration) override;
   std::vector<recovery::Member> list_members() override;
-  std::vector<recovery::Member> add_learner(const recovery::MemberAddress& address) override;
-  void add_placeholder() override;
+  std::vector<recovery::Member> add_member(const recovery::MemberAddress& address,
+                                           bool is_learner) override;
   void promote_learner(std::uint64_t member_id) override;
   void remove_member(std::uint64_t member_id) override;
   void transfer_leadership(std::uint64_t member_id, Duration timeout) override;

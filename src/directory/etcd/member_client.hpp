@@ -77,9 +77,9 @@ class MemberClient {
   virtual void write_configuration(std::uint64_t expected_revision,
                                    const recovery::Configuration& configuration) = 0;
   virtual std::vector<recovery::Member> list_members() = 0;
-  /// Returns the members, the learner among them.
-  virtual std::vector<recovery::Member> add_learner(const recovery::MemberAddress& address) = 0;
-  virtual void add_placeholder() = 0;
+  /// Returns the members, the new one among them.
+  virtual std::vector<recovery::Member> add_member(const recovery::MemberAddress& address,
+                                                   bool is_learner) = 0;
   virtual void promote_learner(std::uint64_t member_id) = 0;
   virtual void remove_member(std::uint64_t member_id) = 0;
   /// The local member must be the leader. The transfer may continue after `timeout`.

@@ -8,6 +8,20 @@ std::uint32_t Membership::count_voters() const {
   return std::ranges::count(members, false, &Member::is_learner);
 }
 
+std::optional<MemberAddress> Membership::find_free_address(std::uint32_t replica_index) const {
+  for (MemberAddress address{replica_index}; address.slot < member_slot_count; ++address.slot) {
+    if (std::ranges::count(members, address, &Member::address) == 0) {
+      return address;
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<MembershipStep> plan_placeholder(const Membership& membership) {
+  const auto address = membership.find_free_address(placeholder_index);
+  return address ? std::optional<MembershipStep>(AddPlaceholder{*address}) : std::nullopt;
+}
+
 bool may_remove_voter(const Membership& membership, const ClusterView& view) {
   const std::uint32_t replica_count = membership.configuration.replica_count();
   const ReplicaSet participants(membership.configuration.participants());
@@ -67,13 +81,11 @@ std::optional<MembershipStep> plan_admission_step(const Membership& membership,
     }
     return std::nullopt;
   }
-  for (std::uint32_t slot = 0; slot < member_slot_count; ++slot) {
-    const MemberAddress address{replica_index, slot};
-    if (std::ranges::count(members, address, &Member::address) == 0) {
-      return AddLearner{address};
-    }
+  if (const auto address = membership.find_free_address(replica_index)) {
+    return AddLearner{*address};
   }
-  return std::nullopt;
+  // It frees one of the replica's two stopped voters.
+  return membership.has_spare_voter() ? std::nullopt : plan_placeholder(membership);
 }
 
 }  // namespace cedarline::directory::recovery

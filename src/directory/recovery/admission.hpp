@@ -19,13 +19,15 @@ struct MemberAddress {
   bool operator==(const MemberAddress&) const = default;
 };
 
-/// A voter that never runs. With it, the last three of five replicas commit only on all three.
-inline constexpr MemberAddress placeholder_address{.replica_index = 9};
+/// That of voters which never run. They keep etcd's quorum at a majority of the replica count.
+inline constexpr std::uint32_t placeholder_index = 9;
 
 struct Member {
   std::uint64_t id = 0;
   MemberAddress address;
   bool is_learner = false;
+
+  bool is_placeholder() const { return address.replica_index == placeholder_index; }
 };
 
 /// Replace Membership::configuration, by compare-and-set in the log.
@@ -38,7 +40,9 @@ struct RemoveMember {
 struct AddLearner {
   MemberAddress address;
 };
-struct AddPlaceholder {};
+struct AddPlaceholder {
+  MemberAddress address;
+};
 struct PromoteLearner {
   std::uint64_t member_id = 0;
 };
@@ -55,6 +59,7 @@ struct Membership {
   Configuration configuration;
 
   std::uint32_t count_voters() const;
+  std::optional<MemberAddress> find_free_address(std::uint32_t replica_index) const;
   Quorum get_quorum() const { return Quorum::from_configuration(configuration); }
   /// Whether etcd would still commit on get_quorum disks with one voter less.
   bool has_spare_voter() const { return count_voters() > get_quorum().get_voter_count_min(); }
@@ -63,6 +68,8 @@ struct Membership {
 /// Whether a voter is spare, and most voters know the count that makes it so. Otherwise those that
 /// remain after a crash could report more copies of a write than there are.
 bool may_remove_voter(const Membership& membership, const ClusterView& view);
+
+std::optional<MembershipStep> plan_placeholder(const Membership& membership);
 
 /// Names the member as the one to remove. That serializes concurrent removals.
 WriteConfiguration claim_removal(const Membership& membership, std::uint64_t member_id);

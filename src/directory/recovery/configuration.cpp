@@ -63,20 +63,38 @@ Configuration find_newest_configuration(const ClusterView& view) {
                                  view.get_replica_count());
 }
 
+ReplicaSet find_needed_participants(const ClusterView& view) {
+  const Configuration configuration = find_newest_configuration(view);
+  const Quorum quorum = Quorum::from_configuration(configuration);
+  const ReplicaSet participants(configuration.participants());
+  const ReplicaSet present = participants & view.get_reachable_replicas();
+  // Before the first log, the missing replica may be the only one with the import.
+  const ReplicaSet with_log = view.select_members([](const MemberStatus& member) {
+    return member.offer().has_log() || member.role() != ROLE_STOPPED;
+  });
+  const ReplicaSet voters =
+      ReplicaSet(configuration.initial_voters()) &
+      view.select_members([](auto& member) { return !member.offer().is_disk_full(); });
+  const bool may_lack_absent =
+      (participants & ~present).count() <= quorum.get_missing_count_max() &&
+      !configuration.needs_all_participants() && (present & with_log).any() &&
+      is_subset(participants, make_replica_range(configuration.replica_count())) &&
+      quorum.is_reached_by(voters.count());
+  return may_lack_absent ? present : participants;
+}
+
 std::uint32_t find_previous_replica_count(const ClusterView& view) {
   const Generation* const newest = find_newest_generation(view);
   if (newest != nullptr && newest->has_configuration()) {
     return newest->configuration().replica_count();
   }
-  // A count is odd, but an addition may have admitted only one of two replicas.
-  return (view.get_used_address_count() - 1) | 1U;
+  return view.get_used_address_count() == 2 ? 1 : view.get_used_address_count();
 }
 
 std::uint32_t count_started_replicas(std::uint32_t address_count,
                                      std::uint32_t used_address_count) {
-  return used_address_count > 1 && used_address_count < address_count && used_address_count % 2 == 1
-             ? used_address_count
-             : address_count;
+  return used_address_count > 2 && used_address_count < address_count ? used_address_count
+                                                                      : address_count;
 }
 
 std::uint32_t count_started_replicas(const ClusterView& view) {

@@ -18,6 +18,10 @@ const Generation* find_newest_generation(const ClusterView& view);
 /// Returns the newest configuration on the disks in `view`.
 Configuration find_newest_configuration(const ClusterView& view);
 
+/// Returns the participants of the newest configuration that a formation without an override
+/// needs. Of an even count it may lack one that does not answer.
+ReplicaSet find_needed_participants(const ClusterView& view);
+
 /// Returns the count before any pending addition. Only for advice: after a `restore` it comes from
 /// the own used_address_count, on which the replicas need not agree.
 std::uint32_t find_previous_replica_count(const ClusterView& view);

@@ -118,7 +118,7 @@ ElectionTimeoutPolicy::Action ElectionTimeoutPolicy::choose_action(TimePoint now
   if (now < confirmation_time_ || own.role() != ROLE_VOTER) {
     return Action::none;
   }
-  if (!are_connected(view, configuration.participants())) {
+  if (!are_connected(view, find_needed_participants(view))) {
     election_deadline_ = no_deadline;
     return Action::none;
   }

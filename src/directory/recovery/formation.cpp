@@ -7,7 +7,6 @@
 
 #include "base/check.hpp"
 #include "crypto/suite.hpp"
-#include "directory/recovery/admission.hpp"
 #include "wire/codec.hpp"
 
 namespace cedarline::directory::recovery {
@@ -26,15 +25,18 @@ std::uint64_t hash_plan(const Offers& offers, const Configuration& configuration
   return wire::Reader(digest).read<std::uint64_t>();
 }
 
-std::vector<std::uint32_t> list_voters(const FormationPlan& plan) {
+std::vector<MemberAddress> list_voters(const FormationPlan& plan) {
   const Quorum quorum = Quorum::from_configuration(plan.configuration);
-  if (!quorum.is_reached_by(plan.participants.size())) {
-    return plan.participants;
+  std::vector<MemberAddress> voters;
+  for (const std::uint32_t index : quorum.is_reached_by(plan.participants.size())
+                                       ? list_indexes(plan.configuration.initial_voters())
+                                       : plan.participants) {
+    voters.push_back({index});
   }
-  // Replicas that an override excludes are stopped voters, so a write still needs a majority.
-  std::vector<std::uint32_t> voters = list_indexes(plan.configuration.initial_voters());
-  if (voters.size() < quorum.get_voter_count_min()) {
-    voters.push_back(placeholder_address.replica_index);
+  const std::size_t copy_count = quorum.get_copy_count(plan.participants.size());
+  for (std::uint32_t slot = 0; Quorum::from_voter_count(voters.size()).get_size() < copy_count;
+       ++slot) {
+    voters.push_back({placeholder_index, slot});
   }
   return voters;
 }
@@ -124,9 +126,8 @@ bool lacks_store_copies(const FormationPlan& plan) {
     return store.generation_id() == source.generation_id() && store.revision() == source.revision();
   });
   return !plan.source_offer.has_log() &&
-         std::cmp_less(copy_count, std::min<std::size_t>(
-                                       Quorum::from_configuration(plan.configuration).get_size(),
-                                       plan.participants.size()));
+         std::cmp_less(copy_count, Quorum::from_configuration(plan.configuration)
+                                       .get_copy_count(plan.participants.size()));
 }
 
 /// The source may be the foreign side, so its history number abandons no entry of the own disk,
@@ -251,7 +252,8 @@ Obstacle describe_missing_replicas(const ClusterView& view, ReplicaSet missing) 
 
 void check_plan(const FormationPlan& plan, const Offers& offers) {
   const Quorum quorum = Quorum::from_configuration(plan.configuration);
-  CEDARLINE_CHECK(offers.size() >= ReplicaSet(plan.configuration.participants()).count());
+  CEDARLINE_CHECK(offers.size() + quorum.get_missing_count_max() >=
+                  ReplicaSet(plan.configuration.participants()).count());
   CEDARLINE_CHECK(Quorum::from_voter_count(plan.voters.size()).get_size() >= quorum.get_size());
   for (const Offer* offer : offers) {
     CEDARLINE_CHECK(!has_higher_log(*offer, plan.source_offer));
@@ -296,7 +298,7 @@ bool have_same_override(const Offer& left, const Offer& right) {
 
 ReplicaSet find_missing_replicas(const ClusterView& view, ReplicaSet available) {
   const Configuration configuration = find_newest_configuration(view);
-  const ReplicaSet missing = ReplicaSet(configuration.participants()) & ~available;
+  const ReplicaSet missing = find_needed_participants(view) & ~available;
   const std::uint32_t used_count = view.get_used_address_count();
   // The count may have risen since. A minority of disks could all be rolled back to before that,
   // and one more replica may have missed it.
@@ -333,7 +335,7 @@ tl::expected<FormationPlan, Obstacle> plan_formation(const ClusterView& view) {
   }
   const ReplicaSet participants = is_forced
                                       ? find_included_replicas(view, own_offer.operator_override())
-                                      : ReplicaSet(plan.configuration.participants());
+                                      : find_needed_participants(view);
   if (const ReplicaSet missing =
           is_forced ? participants & ~offering : find_missing_replicas(view, offering);
       missing.any()) {
@@ -348,8 +350,15 @@ tl::expected<FormationPlan, Obstacle> plan_formation(const ClusterView& view) {
   for (const std::uint32_t index : plan.participants) {
     offers.push_back(&view.statuses[index]->member().offer());
   }
-  if (const auto loss = find_visible_loss(offers, quorum); loss && !is_forced) {
-    return wait_for_operator(*loss + ": " + describe_remedy(view));
+  const ReplicaSet absent =
+      is_forced ? ReplicaSet() : ReplicaSet(plan.configuration.participants()) & ~participants;
+  const auto wait_because = [&](const std::string& cause) {
+    const std::string remedy =
+        absent.any() ? describe_missing_replicas(view, absent).description : describe_remedy(view);
+    return tl::unexpected(Obstacle{absent, cause + ": " + remedy});
+  };
+  if (const auto loss = find_visible_loss(offers, absent.count(), quorum); loss && !is_forced) {
+    return wait_because(*loss);
   }
   std::optional<Source> source = select_source(offers, is_forced);
   if (!source) {
@@ -363,6 +372,8 @@ tl::expected<FormationPlan, Obstacle> plan_formation(const ClusterView& view) {
     const std::uint32_t replica_count = own_offer.operator_override().replica_count();
     plan.configuration = make_full_configuration(
         plan.generation_number, replica_count != 0 ? replica_count : view.get_replica_count());
+    plan.configuration.set_needs_all_participants(
+        Quorum::from_configuration(plan.configuration).get_missing_count_max() > 0);
   }
   plan.signed_history = find_signed_history(plan, offers);
   plan.unconfirmed_start = find_unconfirmed_start(plan);
@@ -378,7 +389,7 @@ tl::expected<FormationPlan, Obstacle> plan_formation(const ClusterView& view) {
   plan.voters = list_voters(plan);
   plan.lacks_store_copies = lacks_store_copies(plan);
   if (const auto defect = find_plan_defect(plan, view)) {
-    return wait_for_operator(*defect + ": " + describe_remedy(view));
+    return wait_because(*defect);
   }
   if (!is_forced) {
     check_plan(plan, offers);

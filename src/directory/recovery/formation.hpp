@@ -10,6 +10,7 @@
 
 #include <tl/expected.hpp>
 
+#include "directory/recovery/admission.hpp"
 #include "directory/recovery/configuration.hpp"
 #include "directory/recovery/source_selection.hpp"
 
@@ -29,8 +30,9 @@ struct FormationPlan {
   std::uint64_t network_id = 0;
   Configuration configuration;
   std::vector<std::uint32_t> participants;
-  /// May include the index of placeholder_address. Other participants join as learners.
-  std::vector<std::uint32_t> voters;
+  /// With placeholders, and with replicas that the plan lacks, which never start. Other
+  /// participants join as learners.
+  std::vector<MemberAddress> voters;
   /// The replica whose log, or store if `source_offer` has no log, the generation continues.
   std::uint32_t source_index = 0;
   Offer source_offer;

@@ -57,6 +57,9 @@ std::optional<std::string> find_forced_conflict(const ClusterView& view) {
 // addresses says nothing: it is larger during an addition, and on a replica that was removed.
 std::uint32_t count_guaranteed_copies(const ClusterView& view) {
   const Configuration configuration = find_newest_configuration(view);
+  if (configuration.needs_all_participants()) {
+    return 0;
+  }
   if (const std::optional<Source> source = find_forced_source(view);
       source && std::ranges::any_of(view.statuses, [&](const auto& status) {
         return status && is_abandoned(status->member().offer(), source->offer);

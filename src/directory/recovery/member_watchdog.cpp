@@ -54,13 +54,16 @@ std::optional<std::string_view> MemberWatchdog::find_stop_reason(
                  (active.is_leader() || own.role() == ROLE_LEARNER);
   } else {
     const Configuration configuration = find_newest_configuration(view);
-    const ReplicaSet participants = operator_override.excluded_replicas().empty()
-                                        ? ReplicaSet(configuration.participants())
-                                        : find_included_replicas(view, operator_override);
+    // A replica that another voter reaches may yet complete the quorum.
+    const ReplicaSet linked = find_linked_replicas(view);
+    const ReplicaSet participants =
+        operator_override.excluded_replicas().empty()
+            ? find_needed_participants(view) | (linked & ReplicaSet(configuration.participants()))
+            : find_included_replicas(view, operator_override);
     const bool can_form =
         is_subset(participants, view.get_reachable_replicas() & ~view.select_members(is_forming));
-    const ReplicaSet possible_voters = participants & find_linked_replicas(view) &
-                                       find_possible_voters(view, configuration.initial_voters());
+    const ReplicaSet possible_voters =
+        participants & linked & find_possible_voters(view, configuration.initial_voters());
     // A member answers only after its first leader, so until then it has the initial voters.
     const std::uint32_t voter_count =
         own.role() == ROLE_VOTER && own.member_id() == 0
@@ -70,8 +73,7 @@ std::optional<std::string_view> MemberWatchdog::find_stop_reason(
     // predecessor that is not yet removed enlarges the quorum.
     const std::size_t quorum_size =
         own.is_forced()
-            ? std::min<std::size_t>(participants.count(),
-                                    Quorum::from_configuration(configuration).get_size())
+            ? Quorum::from_configuration(configuration).get_copy_count(participants.count())
             : Quorum::from_voter_count(std::max(voter_count, configuration.replica_count()))
                   .get_size();
     if (can_form && possible_voters.count() < quorum_size) {

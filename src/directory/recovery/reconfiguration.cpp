@@ -8,7 +8,7 @@
 namespace cedarline::directory::recovery {
 namespace {
 
-/// Sets of replicas, by the state of their members. The placeholder is in none.
+/// Sets of replicas, by the state of their members. A placeholder is in none.
 struct MemberSummary {
   ReplicaSet with_member;
   ReplicaSet with_voter;
@@ -18,14 +18,17 @@ struct MemberSummary {
   ReplicaSet with_configuration;
   /// Voters without it, unless they are known to be stopped.
   ReplicaSet outdated;
-  bool has_placeholder = false;
+
+  bool is_stored_by_quorum(const Membership& membership) const {
+    return Quorum::from_voter_count(membership.count_voters())
+        .is_reached_by(with_configuration.count());
+  }
 };
 
 MemberSummary summarize_members(const Membership& membership, const ClusterView& view) {
   MemberSummary summary;
   for (const Member& member : membership.members) {
-    if (member.address == placeholder_address) {
-      summary.has_placeholder = true;
+    if (member.is_placeholder()) {
       continue;
     }
     const std::uint32_t index = member.address.replica_index;
@@ -60,22 +63,22 @@ std::optional<MembershipStep> plan_member_removal(const Membership& membership,
                                                   ReplicaSet leaving) {
   // Removing a running voter while a stopped one or the placeholder remains could end the quorum.
   const ReplicaSet stopped = leaving & summary.with_member & ~summary.with_running_voter;
-  if (summary.has_placeholder && stopped.none() && may_remove_voter(membership, view)) {
-    return claim_removal(
-        membership,
-        std::ranges::find(membership.members, placeholder_address, &Member::address)->id);
+  if (const auto placeholder = std::ranges::find_if(membership.members, &Member::is_placeholder);
+      placeholder != membership.members.end() && stopped.none() &&
+      may_remove_voter(membership, view)) {
+    return claim_removal(membership, placeholder->id);
   }
   for (const Member& member : membership.members) {
     const std::uint32_t index = member.address.replica_index;
-    if (member.address == placeholder_address || !(stopped.any() ? stopped : leaving)[index]) {
+    if (member.is_placeholder() || !(stopped.any() ? stopped : leaving)[index]) {
       continue;
     }
     if (member.is_learner || may_remove_voter(membership, view)) {
       return claim_removal(membership, member.id);
     }
-    if (!membership.has_spare_voter() && !summary.has_placeholder &&
+    if (!membership.has_spare_voter() &&
         membership.get_quorum().is_reached_by(summary.with_running_voter.count())) {
-      return AddPlaceholder{};
+      return plan_placeholder(membership);
     }
   }
   return std::nullopt;
@@ -109,9 +112,17 @@ Configuration choose_next_configuration(const Membership& membership, const Clus
   const Configuration& current = membership.configuration;
   const Quorum quorum = membership.get_quorum();
   Configuration next = current;
-  const ReplicaSet initial_voters =
-      (ReplicaSet(current.initial_voters()) & ~leaving) | summary.with_voter;
-  if (quorum.is_reached_by(initial_voters.count())) {
+  if (ReplicaSet initial_voters =
+          (ReplicaSet(current.initial_voters()) & ~leaving) | summary.with_voter;
+      quorum.is_reached_by(initial_voters.count())) {
+    // An even count keeps an absent replica rather than the need for each of the others.
+    const ReplicaSet replicas = make_replica_range(current.replica_count());
+    for (const auto index : list_indexes(replicas & ReplicaSet(current.initial_voters()))) {
+      if (quorum.get_missing_count_max() > 0 &&
+          (initial_voters & replicas).count() <= quorum.get_size()) {
+        initial_voters.set(index);
+      }
+    }
     next.set_initial_voters(initial_voters.to_ulong());
   }
   // A configuration without a claim follows every removal in the log.
@@ -122,13 +133,22 @@ Configuration choose_next_configuration(const Membership& membership, const Clus
     return next;
   }
 
-  if (const std::uint32_t target_count = view.get_own_status().target_replica_count();
-      target_count != current.replica_count() &&
+  const std::uint32_t target_count = view.get_own_status().target_replica_count();
+  const bool is_even_reduction =
+      target_count < current.replica_count() && quorum.get_missing_count_max() > 0;
+  if (target_count != current.replica_count() &&
       is_ready_for_replica_count(view, current, summary, target_count)) {
-    next.set_replica_count(target_count);
-    next.set_resize_count(current.resize_count() + 1);
+    // A formation that lacked a participant could miss every write of the smaller quorum.
+    const bool is_announced =
+        current.needs_all_participants() && summary.is_stored_by_quorum(membership);
+    next.set_needs_all_participants(is_even_reduction && !is_announced);
+    if (!next.needs_all_participants()) {
+      next.set_replica_count(target_count);
+      next.set_resize_count(current.resize_count() + 1);
+    }
   } else if (summary.outdated.none() && quorum.is_reached_by(summary.with_configuration.count()) &&
              membership.count_voters() >= quorum.get_voter_count_min()) {
+    next.set_needs_all_participants(current.needs_all_participants() && is_even_reduction);
     next.set_participants(current.participants() &
                           (ReplicaSet(current.initial_voters()) | summary.with_member).to_ulong());
   }
@@ -166,7 +186,7 @@ bool RemovalArbiter::is_left_to_claimant(TimePoint now, const Membership& member
                                          const ClusterView& view, ReplicaSet absent_replicas) {
   const auto member = std::ranges::find(membership.members,
                                         membership.configuration.removed_member_id(), &Member::id);
-  if (member == membership.members.end() || member->address == placeholder_address ||
+  if (member == membership.members.end() || member->is_placeholder() ||
       find_leaving_replicas(membership, view, absent_replicas)[member->address.replica_index]) {
     return false;
   }
@@ -204,6 +224,9 @@ std::optional<MembershipStep> plan_reconfiguration_step(const Membership& member
 
 std::optional<MembershipStep> plan_promotion_step(const Membership& membership,
                                                   const ClusterView& view, const Member& learner) {
+  if (membership.configuration.removed_member_id() == learner.id) {
+    return RemoveMember{learner.id};
+  }
   // Even for a participant: the write fails a concurrent one that saw no member of this replica.
   if (membership.configuration.promoted_member_id() != learner.id) {
     Configuration next = membership.configuration;
@@ -217,15 +240,15 @@ std::optional<MembershipStep> plan_promotion_step(const Membership& membership,
   // cannot write its configuration does not delay it.
   const bool is_return_stored =
       ReplicaSet(membership.configuration.initial_voters())[learner.address.replica_index];
-  if (!is_return_stored && !Quorum::from_voter_count(membership.count_voters())
-                                .is_reached_by(summary.with_configuration.count())) {
+  if (!is_return_stored && !summary.is_stored_by_quorum(membership)) {
     return std::nullopt;
   }
   // After `recover`, the third voter of five replicas would let any two commit.
-  const std::uint32_t voter_count = membership.count_voters() + 1;
-  if (!summary.has_placeholder && Quorum::from_voter_count(voter_count).get_size() <
-                                      std::min(voter_count, membership.get_quorum().get_size())) {
-    return AddPlaceholder{};
+  const std::size_t voting_count =
+      ReplicaSet(summary.with_voter).set(learner.address.replica_index).count();
+  if (Quorum::from_voter_count(membership.count_voters() + 1).get_size() <
+      membership.get_quorum().get_copy_count(voting_count)) {
+    return plan_placeholder(membership);
   }
   return PromoteLearner{learner.id};
 }

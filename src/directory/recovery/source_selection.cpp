@@ -106,13 +106,14 @@ bool is_restored_after(const Offer& offer, const Offer& source) {
          get_history_number(offer.generation()) > get_history_number(source.generation());
 }
 
-std::optional<std::string> find_visible_loss(const Offers& offers, Quorum quorum) {
+std::optional<std::string> find_visible_loss(const Offers& offers, std::size_t absent_count,
+                                             Quorum quorum) {
   const auto is_faulty = [&](const Offer* offer) {
     return !offer->has_generation() || offer->is_log_damaged() ||
            is_replaced_by_origin(*offer, offers);
   };
   const auto faulty_count = std::ranges::count_if(offers, is_faulty);
-  if (quorum.is_reached_by(faulty_count)) {
+  if (quorum.is_reached_by(faulty_count + absent_count)) {
     return fmt::format("{} of {} disks are empty or damaged", faulty_count, offers.size());
   }
   const bool has_log = std::ranges::any_of(

@@ -25,7 +25,9 @@ bool has_higher_log(const Offer& offer, const Offer& other);
 /// Whether `offer` is an origin that `restore` wrote after the history of the log of `source`.
 bool is_restored_after(const Offer& offer, const Offer& source);
 
-/// Returns why the offers may lack an acknowledged write or an import, if they show it.
-std::optional<std::string> find_visible_loss(const Offers& offers, Quorum quorum);
+/// Returns why the offers may lack an acknowledged write or an import, if they show it. The
+/// `absent_count` participants without an offer count as faulty.
+std::optional<std::string> find_visible_loss(const Offers& offers, std::size_t absent_count,
+                                             Quorum quorum);
 
 }  // namespace cedarline::directory::recovery

@@ -33,7 +33,7 @@ ClusterFiles get_paths(const fs::path& root, std::size_t replica_count) {
 
 void check_addresses(std::vector<NamedAddress> addresses) {
   if (!is_valid_replica_count(addresses.size())) {
-    throw InputError(fmt::format("expected 1, 3 or 5 replicas, found {}", addresses.size()));
+    throw InputError(fmt::format("expected 1 or 3 to 6 replicas, found {}", addresses.size()));
   }
   std::ranges::sort(addresses, {}, [](const NamedAddress& address) {
     return std::tie(address.host, address.ip, address.port);

@@ -19,7 +19,7 @@ namespace cedarline::directory {
 inline constexpr std::uint16_t replica_port_count = 1 + peer_port_count + 1;
 
 struct ClusterOptions {
-  /// 1, 3 or 5 client addresses. Each takes replica_port_count consecutive ports.
+  /// 1, or 3 to 6 client addresses. Each takes replica_port_count consecutive ports.
   std::vector<config::NamedAddress> replica_addresses;
   crypto::PasswordCost password_cost;
   /// By default, a random one.

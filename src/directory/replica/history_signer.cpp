@@ -4,6 +4,7 @@
 
 #include "base/result.hpp"
 #include "config/network_file.hpp"
+#include "directory/recovery/quorum.hpp"
 #include "directory/replica/history_grant.hpp"
 #include "directory/replica/history_keeper.hpp"
 #include "directory/replica/key_file.hpp"
@@ -97,9 +98,9 @@ StagedHistory HistorySigner::stage_history(std::uint32_t previous_version,
       ledger.stage_restore(previous_version, epoch_floor_, backup_id, config_.index);
   const std::uint32_t staged_count = ledger.count_staged_replicas();
   // A replica that was restored by mistake, and has rejoined since, is still in the ledger.
-  return {
-      sign_history(number, replica_count), staged_count,
-      staged_count > replica_count / 2 && (replica_count == 1 || !has_serving_replica(config_))};
+  return {sign_history(number, replica_count), staged_count,
+          recovery::Quorum::from_replica_count(replica_count).is_reached_by(staged_count) &&
+              (replica_count == 1 || !has_serving_replica(config_))};
 }
 
 void HistorySigner::record_history(const overlay::History& history) const {

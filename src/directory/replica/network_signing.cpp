@@ -8,6 +8,7 @@
 
 #include "config/network_file.hpp"
 #include "config/values.hpp"
+#include "directory/recovery/quorum.hpp"
 #include "directory/replica/history_keeper.hpp"
 #include "directory/replica/history_ledger.hpp"
 #include "directory/replica/key_file.hpp"
@@ -122,7 +123,8 @@ overlay::History find_serving_history(const overlay::NetworkConfig& network,
                                    report.status->replica_count};
     auto& indexes = replica_indexes_by_version[history.get_version()];
     indexes.insert(report.status->replica_index);
-    if (indexes.size() <= history.replica_count / 2) {
+    if (!recovery::Quorum::from_replica_count(history.replica_count)
+             .is_reached_by(indexes.size())) {
       continue;
     }
     if (!ledger.may_have_run(history)) {
@@ -262,7 +264,7 @@ std::uint32_t confirm_network(const fs::path& config_file, Duration timeout) {
       }
     }
     replica_count = replica_count != 0 ? replica_count : config.peer_addresses.size();
-    if (current_indexes.size() > replica_count / 2) {
+    if (recovery::Quorum::from_replica_count(replica_count).is_reached_by(current_indexes.size())) {
       return network.serial;
     }
     if (runtime::read_boot_clock() >= deadline) {

@@ -142,7 +142,7 @@ class Replica {
     const auto& added = request.added_peer_addresses();
     rpc::require_condition(is_valid_replica_count(request.replica_count()) &&
                                std::cmp_less(added.size(), request.replica_count()),
-                           "replica_count is not 1, 3 or 5, or not above the added replicas");
+                           "replica_count is not 1 or 3 to 6, or not above the added replicas");
     if (!request.keeps_peer_addresses()) {
       check_address_count(request.replica_count());
       // Until an added replica is admitted, a formation needs no more replicas than before.

@@ -102,7 +102,7 @@ ReplicaConfig load_replica_config(const fs::path& path) {
     config.peer_addresses.push_back(check_peer_ports(value).to_named_address());
   }
   if (!is_valid_replica_count(config.peer_addresses.size())) {
-    peer_addresses.throw_error("expected 1, 3 or 5 addresses");
+    peer_addresses.throw_error("expected 1 or 3 to 6 addresses");
   }
   config.index = root.get_value("index").to_integer(0, std::ssize(config.peer_addresses) - 1);
   config.network_file = read_path(root, "network");

@@ -12,10 +12,10 @@ namespace cedarline::directory {
 /// A peer address stands for this many consecutive TCP ports: the control service's, then etcd's.
 inline constexpr std::uint16_t peer_port_count = 3;
 
-inline constexpr std::size_t replica_count_max = 5;
+inline constexpr std::size_t replica_count_max = 6;
 
 constexpr bool is_valid_replica_count(std::size_t count) {
-  return count % 2 == 1 && count <= replica_count_max;
+  return count == 1 || (count >= 3 && count <= replica_count_max);
 }
 
 struct ReplicaConfig {

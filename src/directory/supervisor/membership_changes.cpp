@@ -52,7 +52,7 @@ class MembershipSnapshot {
     } else if (const auto* promotion = std::get_if<recovery::PromoteLearner>(&step)) {
       client.promote_learner(promotion->member_id);
     } else {
-      client.add_placeholder();
+      client.add_member(std::get<recovery::AddPlaceholder>(step).address, /*is_learner=*/false);
     }
   }
 
@@ -105,14 +105,15 @@ rpc::AdmitResponse admit_learner(const SupervisorState& state, const rpc::AdmitR
                          "a directory of one replica grows only by `backup` and `restore`");
   for (int step_count = 0; step_count < steps_max; ++step_count) {
     const MembershipSnapshot snapshot(*member, Consistency::linearizable);
-    const auto step = recovery::plan_admission_step(
-        snapshot.get_membership(), view, request.replica_index(), request.may_evict_learner());
+    const auto step =
+        recovery::plan_admission_step(snapshot.get_membership(), state.get_view(),
+                                      request.replica_index(), request.may_evict_learner());
     if (!step || is_cancelled()) {
       break;
     }
     if (const auto* addition = std::get_if<recovery::AddLearner>(&*step)) {
-      auto response =
-          describe_members(member->client->add_learner(addition->address), addition->address);
+      auto response = describe_members(
+          member->client->add_member(addition->address, /*is_learner=*/true), addition->address);
       rpc::require_condition(response.has_learner(), "the learner was removed again");
       *response.mutable_generation() = member->generation;
       // It replaces the configuration on the learner's disk, so it must not be older.

@@ -13,7 +13,7 @@
 
 namespace cedarline::directory {
 
-inline constexpr std::uint32_t peer_address_count_max = 5;
+inline constexpr std::uint32_t peer_address_count_max = 6;
 
 struct SupervisorOptions {
   std::uint32_t replica_index = 0;

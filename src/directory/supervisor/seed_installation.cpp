@@ -72,10 +72,8 @@ MemberStart install_generation(SupervisorState& state, MemberIo& io,
   MemberStart start{.generation = plan.source_index == state.get_view().own_index
                                       ? export_seed(state, io, plan)
                                       : download_seed(state, io, plan, stop_token),
+                    .members = plan.voters,
                     .is_forced = plan.source_offer.has_operator_override()};
-  for (const std::uint32_t index : plan.voters) {
-    start.members.push_back({index, 0});
-  }
   check_replacement(state, start.generation);
   io.install_seed(start, source_log);
   return start;

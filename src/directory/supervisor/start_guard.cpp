@@ -61,7 +61,7 @@ std::string describe_foreign_replica(std::uint32_t index) {
 bool can_get_seed(const recovery::ClusterView& view, const recovery::FormationPlan& plan) {
   const auto relay = view.relay_indexes.find(plan.source_index);
   return relay == view.relay_indexes.end() ||
-         (std::ranges::count(plan.voters, relay->second) > 0 &&
+         (std::ranges::count(plan.voters, recovery::MemberAddress{relay->second}) > 0 &&
           !view.statuses[relay->second]->member().offer().is_disk_full());
 }
 
@@ -219,6 +219,7 @@ void StartGuard::refresh_offer() {
   offer.set_nonce(io_.draw_nonce());
   offer_ = offer;
   accepted_plan_.reset();
+  accepted_plan_ids_.clear();
   recovery::LogSummary summary = offer.has_log() ? inspection_.summary : recovery::LogSummary();
   summary.set_nonce(offer.nonce());
   state_.log_summary.store(std::move(summary));
@@ -286,6 +287,7 @@ void StartGuard::accept_plan_if_safe(recovery::FormationPlan plan,
                                                   source.generation(), source_log)) {
     case recovery::LogVerdict::contained:
       state_.member_status.modify([&](auto& status) { status.set_plan_id(plan.id); });
+      accepted_plan_ids_.insert(plan.id);
       accepted_plan_ = std::move(plan);
       source_log_ = std::move(source_log);
       break;
@@ -313,6 +315,11 @@ void StartGuard::update_accepted_plan(const recovery::ClusterView& view) {
              state_.read_clock() < contact_deadline_) {
     set_activity("waiting for calls from other replicas");
   } else if (!accepted_plan_ || accepted_plan_->id != plan->id) {
+    if (accepted_plan_ids_.contains(plan->id)) {
+      // Others may act on the later acceptance, so only a new offer can lead back to this plan.
+      offer_.clear_nonce();
+      return;
+    }
     mark_origin(*plan);
     set_activity("no quorum: comparing the logs");
     accept_plan_if_safe(std::move(*plan), view);
@@ -343,7 +350,8 @@ std::optional<MemberStart> StartGuard::try_formation(const std::stop_token& stop
   }
   // A full disk may hold the only copy of a write, so it still provides the seed if that fits.
   const bool is_voter = !offer_.is_disk_full() && !plan.has_foreign_source() &&
-                        can_get_seed(view, plan) && std::ranges::count(plan.voters, own_index) > 0;
+                        can_get_seed(view, plan) &&
+                        std::ranges::count(plan.voters, recovery::MemberAddress{own_index}) > 0;
   // Any other participant keeps its log and its offer, and later joins as a learner.
   if (is_voter) {
     state_.member_status.modify([](recovery::MemberStatus& status) {

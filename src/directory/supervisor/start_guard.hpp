@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "directory/recovery/formation.hpp"
 #include "directory/supervisor/log_inspection.hpp"
 
@@ -46,6 +48,8 @@ class StartGuard {
   /// Until then, the disk counts as full, because a formation ran out of space.
   TimePoint space_retry_time_ = TimePoint::min();
   std::optional<recovery::FormationPlan> accepted_plan_;
+  /// Under the present offer.
+  std::set<std::uint64_t> accepted_plan_ids_;
   /// Of the accepted plan.
   recovery::LogSummary source_log_;
   /// Set while the offers allow no plan.

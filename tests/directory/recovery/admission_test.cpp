@@ -43,6 +43,14 @@ TEST_F(MemberAdmissionTest, KeepsFourOfFiveVoters) {
             13);
 }
 
+TEST_F(MemberAdmissionTest, PlaceholderFreesAnAddressIfNoVoterIsSpare) {
+  membership.configuration = make_full_configuration(1, 6);
+  membership.members.push_back({24, {4, 1}});
+  const MemberAddress address = std::get<AddPlaceholder>(plan_step(4)).address;
+  membership.members.push_back({30, address});
+  EXPECT_EQ(std::get<WriteConfiguration>(plan_step(4)).configuration.removed_member_id(), 14);
+}
+
 TEST_F(MemberAdmissionTest, EvictsOnlyALearnerThatIsNotRunning) {
   membership.members.back().is_learner = true;
   EXPECT_FALSE(plan_admission_step(membership, view, 3, false));

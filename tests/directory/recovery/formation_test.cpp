@@ -116,9 +116,10 @@ TEST_F(FormationTest, ExcludedMinorityRemainsInTheQuorumSize) {
   view.statuses[2].reset();
   get_offer(0).mutable_operator_override()->add_excluded_replicas(2);
   get_offer(1).mutable_operator_override()->add_excluded_replicas(2);
-  EXPECT_THAT(plan_formation(view)->voters, ElementsAre(0, 1, 2));
+  EXPECT_THAT(plan_formation(view)->voters,
+              ElementsAre(MemberAddress{0}, MemberAddress{1}, MemberAddress{2}));
   get_offer(0).mutable_operator_override()->add_excluded_replicas(1);
-  EXPECT_THAT(plan_formation(view)->voters, ElementsAre(0));
+  EXPECT_THAT(plan_formation(view)->voters, ElementsAre(MemberAddress{0}));
 }
 
 TEST_F(FormationTest, OnlyOriginsStartWithoutALog) {

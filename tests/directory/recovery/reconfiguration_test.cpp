@@ -79,6 +79,16 @@ TEST_F(ReconfigurationRulesTest, LearnerVotesOnceAQuorumHasStoredItsReturn) {
       plan_promotion_step(membership, view, learner).value()));
 }
 
+TEST_F(ReconfigurationRulesTest, LearnerWhoseEvictionIsClaimedIsNotPromoted) {
+  Member& learner = membership.members.back();
+  learner.is_learner = true;
+  configuration.set_promoted_member_id(learner.id);
+  configuration.set_removed_member_id(learner.id);
+  EXPECT_EQ(
+      std::get<RemoveMember>(plan_promotion_step(membership, view, learner).value()).member_id,
+      learner.id);
+}
+
 TEST_F(ReconfigurationRulesTest, CountChangesOnceAllRemainingReplicasAskAndServe) {
   store_configuration(0b11111);
   for (std::uint32_t index = 0; index < 3; ++index) {
@@ -139,7 +149,7 @@ TEST_F(ReconfigurationRulesTest, LeaderFinishesAnotherVotersRemovalOnlyAfterATim
 
 TEST(PreviousReplicaCountTest, IsValidAfterAnAdditionThatAdmittedOneOfTwoReplicas) {
   ClusterView view = make_healthy_view(5);
-  for (const auto& [used_count, expected_count] : {std::pair{2U, 1U}, {3U, 3U}, {4U, 3U}}) {
+  for (const auto& [used_count, expected_count] : {std::pair{2U, 1U}, {3U, 3U}, {4U, 4U}}) {
     view.statuses[0]->set_used_address_count(used_count);
     EXPECT_EQ(find_previous_replica_count(view), expected_count);
   }

@@ -20,8 +20,10 @@ constexpr double message_loss_probability = 0.2;
 
 void FakeMember::run_until_exit(const MemberStart& start) {
   slot_ = start.slot;
-  if (start.is_forced &&
-      start.members.size() < start.generation.configuration().replica_count() / 2 + 1) {
+  const std::uint32_t replica_count = std::ranges::count_if(start.members, [](const auto& address) {
+    return address.replica_index != recovery::placeholder_index;
+  });
+  if (start.is_forced && replica_count < start.generation.configuration().replica_count() / 2 + 1) {
     environment_.forced_voter_indexes.try_emplace(start.generation.id());
   }
   environment_.wait_for_disk(replica_index_);
@@ -225,7 +227,7 @@ void FakeMember::check_copy_count() {
   if (const auto forced = environment_.forced_voter_indexes.find(generation.id());
       forced != environment_.forced_voter_indexes.end()) {
     for (const Member& member : database_.members) {
-      if (!member.is_learner && member.address != recovery::placeholder_address) {
+      if (!member.is_learner && !member.is_placeholder()) {
         forced->second.insert(member.address.replica_index);
       }
     }

@@ -79,11 +79,15 @@ class FakeMemberClient final : public etcd::MemberClient {
 
   std::vector<recovery::Member> list_members() override { return read_database().members; }
 
-  std::vector<recovery::Member> add_learner(const recovery::MemberAddress& address) override {
-    return add_member(Type::add, address);
+  std::vector<recovery::Member> add_member(const recovery::MemberAddress& address,
+                                           bool is_learner) override {
+    const std::uint64_t member_id =
+        hash_integers(address.replica_index, scheduler_.get_time().time_since_epoch().count());
+    return commit_entry({.type = is_learner ? Type::add : Type::add_voter,
+                         .member_id = member_id,
+                         .address = address})
+        .members;
   }
-
-  void add_placeholder() override { add_member(Type::add_voter, recovery::placeholder_address); }
 
   void promote_learner(std::uint64_t member_id) override {
     commit_entry({.type = Type::promote, .member_id = member_id});
@@ -98,12 +102,6 @@ class FakeMemberClient final : public etcd::MemberClient {
   }
 
  private:
-  std::vector<recovery::Member> add_member(Type type, const recovery::MemberAddress& address) {
-    const std::uint64_t member_id =
-        hash_integers(address.replica_index, scheduler_.get_time().time_since_epoch().count());
-    return commit_entry({.type = type, .member_id = member_id, .address = address}).members;
-  }
-
   void wait_for_member(const Scheduler::Predicate& predicate, TimePoint request_time) {
     if (!scheduler_.wait_until([&] { return member_->is_ready() && predicate(); },
                                request_time + request_timeout - scheduler_.get_time())) {

@@ -148,7 +148,8 @@ class FakeMemberIo final : public MemberIo {
                       .entries = {{.term = 1}}};
     files.seed.members.clear();
     for (const recovery::MemberAddress& address : start.members) {
-      files.seed.members.push_back({hash_integers(cluster_id, address.replica_index), address});
+      files.seed.members.push_back(
+          {hash_integers(cluster_id, address.replica_index + address.slot), address});
     }
     install_log(start.generation, std::move(files));
   }

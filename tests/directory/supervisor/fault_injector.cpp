@@ -20,6 +20,21 @@ FaultInjector::FaultInjector(SimulatedTier& tier, bool has_absences) : tier_(tie
   faults_.insert(faults_.end(), 2, {"restart", [this](auto index) { restart_replica(index); }});
   faults_.insert(faults_.end(), 1 + tier.random.draw_below(6),
                  {"clear", [this](auto) { tier_.clear_faults(); }});
+  // Formations that lack different replicas then overlap.
+  if (tier.machines.size() % 2 == 0) {
+    faults_.insert(faults_.end(), faults_.size() / 3,
+                   {"restart_without", [this](auto index) {
+                      tier_.clear_faults();
+                      for (std::uint32_t other_index = 0; other_index < tier_.machines.size();
+                           ++other_index) {
+                        if (other_index != index && tier_.random.draw_bernoulli(0.6)) {
+                          restart_replica(other_index);
+                        }
+                      }
+                      tier_.random.draw_bernoulli(0.5) ? tier_.kill_replica(index)
+                                                       : tier_.isolate_replica(index);
+                    }});
+  }
   if (has_absences) {
     faults_.insert(faults_.end(), 1 + faults_.size() / 6,
                    {"absence", [this](auto index) { run_without_minority(index); }});
@@ -73,17 +88,17 @@ std::vector<FaultInjector::Fault> FaultInjector::list_disk_faults() {
 
 FaultInjector::Fault FaultInjector::make_disk_fault(
     const char* name, std::function<void(Disk&, const Disk& copy)> damage) {
-  return {
-      name, [this, damage = std::move(damage)](std::uint32_t index) {
-        tier_.kill_replica(index);
-        if (faulty_indexes_.contains(index) || faulty_indexes_.size() < tier_.machines.size() / 2) {
-          log_event("disk_damaged");
-          faulty_indexes_.insert(index);
-          const std::vector<Disk>& copies = disk_copies_[index];
-          damage(tier_.machines[index].disk, copies[tier_.random.draw_below(copies.size())]);
-        }
-        tier_.start_replica(index);
-      }};
+  return {name, [this, damage = std::move(damage)](std::uint32_t index) {
+            tier_.kill_replica(index);
+            if (faulty_indexes_.contains(index) ||
+                faulty_indexes_.size() < (tier_.machines.size() - 1) / 2) {
+              log_event("disk_damaged");
+              faulty_indexes_.insert(index);
+              const std::vector<Disk>& copies = disk_copies_[index];
+              damage(tier_.machines[index].disk, copies[tier_.random.draw_below(copies.size())]);
+            }
+            tier_.start_replica(index);
+          }};
 }
 
 void FaultInjector::inject_faults(int fault_count) {
@@ -101,6 +116,32 @@ void FaultInjector::inject_faults(int fault_count) {
   }
 }
 
+std::uint32_t FaultInjector::reboot_all_but_one(Duration interval_max) {
+  const std::uint32_t replica_count = tier_.machines.size();
+  std::vector<std::uint32_t> indexes =
+      recovery::list_indexes(recovery::make_replica_range(replica_count));
+  std::ranges::shuffle(indexes, tier_.random);
+  const Duration interval = tier_.random.draw_duration({}, interval_max);
+  for (const std::uint32_t index : indexes) {
+    disk_copies_[index].push_back(tier_.machines[index].disk);
+    tier_.kill_replica(index);
+    tier_.run_for(interval);
+  }
+  for (auto count = tier_.random.draw_below((replica_count - 1) / 2 + 1); count > 0; --count) {
+    const std::uint32_t index = draw_index();
+    const std::vector<Disk>& copies = disk_copies_[index];
+    tier_.machines[index].disk = copies[tier_.random.draw_below(copies.size())];
+  }
+  const std::uint32_t lost_index = draw_index();
+  log_event("rebooted", {{"lost_replica", lost_index}});
+  for (const std::uint32_t index : indexes) {
+    if (index != lost_index) {
+      tier_.start_replica(index);
+    }
+  }
+  return lost_index;
+}
+
 std::uint32_t FaultInjector::draw_index() { return tier_.random.draw_below(tier_.machines.size()); }
 
 void FaultInjector::restart_replica(std::uint32_t index) {
@@ -115,7 +156,7 @@ void FaultInjector::restart_replica(std::uint32_t index) {
 void FaultInjector::run_without_minority(std::uint32_t first_index) {
   tier_.clear_faults();
   tier_.run_until_serving(5s);
-  for (std::size_t count = 0; count < tier_.machines.size() / 2; ++count) {
+  for (std::size_t count = 0; count < (tier_.machines.size() - 1) / 2; ++count) {
     const std::uint32_t index = count == 0 ? first_index : draw_index();
     tier_.random.draw_bernoulli(0.5) ? tier_.kill_replica(index) : tier_.isolate_replica(index);
   }

@@ -14,6 +14,10 @@ class FaultInjector {
   /// Runs the tier, and injects or ends `fault_count` faults.
   void inject_faults(int fault_count);
 
+  /// Stops each replica, in random order and up to `interval_max` apart, damages a minority of the
+  /// disks, and starts all but one, which it returns. The disks must all be sound before.
+  std::uint32_t reboot_all_but_one(Duration interval_max);
+
  private:
   struct Fault {
     const char* name;

@@ -183,7 +183,7 @@ TEST_F(FiveReplicaTest, ThreeOfSixVotersRemain) {
   tier.scheduler.start_task(leader, [&] {
     const auto client = tier.machines[leader].supervisor->voting_member.load()->client;
     for (const std::uint32_t slot : {0, 1}) {
-      client->promote_learner(client->add_learner({(leader + 1) % 5, slot}).back().id);
+      client->promote_learner(client->add_member({(leader + 1) % 5, slot}, true).back().id);
     }
   });
   tier.run_for(1s);

@@ -43,7 +43,8 @@ std::optional<std::string> run_faults(SimulatedTier& tier, bool has_absences,
 
 void run_seeds(std::uint32_t replica_count, bool has_absences) {
   std::vector<Duration> recovery_times;
-  for (const std::uint64_t seed : list_seeds(default_seed_count / (has_absences ? 4 : 1))) {
+  for (const std::uint64_t seed :
+       list_seeds(default_seed_count / (has_absences ? 4 : 1) / (replica_count % 2 == 0 ? 2 : 1))) {
     SimulatedTier tier(replica_count, seed);
     if (const auto violation = run_faults(tier, has_absences, recovery_times)) {
       ADD_FAILURE() << "seed " << seed << ": " << *violation << tier.describe_replicas();
@@ -71,7 +72,36 @@ TEST_P(RandomFaultsTest, IsDeterministic) {
   EXPECT_EQ(record_history(), record_history());
 }
 
-INSTANTIATE_TEST_SUITE_P(Replicas, RandomFaultsTest, testing::Values(3, 5),
+INSTANTIATE_TEST_SUITE_P(Replicas, RandomFaultsTest, testing::Values(3, 4, 5, 6),
+                         testing::PrintToStringParamName());
+
+class LostHostTest : public testing::TestWithParam<std::uint32_t> {};
+
+// Stops that are further apart than absence_timeout are preceded by removals.
+TEST_P(LostHostTest, OthersServeWithinTenSecondsOfTheirStartAndLoseNoEntry) {
+  Duration longest_time{};
+  for (const std::uint64_t seed : list_seeds(default_seed_count / 10)) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    SimulatedTier tier(GetParam(), seed);
+    tier.network_latency_max = tier.random.draw_bernoulli(0.5) ? 2ms : 40ms;
+    FaultInjector injector(tier, false);
+    for (const Duration interval_max : {0s, 4s, 16s}) {
+      tier.clear_faults();
+      ASSERT_TRUE(
+          tier.scheduler.run_until([&] { return tier.is_fully_redundant(); }, recovery_timeout))
+          << tier.describe_replicas();
+      tier.run_for(tier.random.draw_duration(1s, 3s));
+      injector.reboot_all_but_one(interval_max);
+      const TimePoint start_time = tier.scheduler.get_time();
+      EXPECT_TRUE(tier.run_until_serving(10s)) << tier.describe_replicas();
+      longest_time = std::max(longest_time, tier.scheduler.get_time() - start_time);
+    }
+    EXPECT_EQ(tier.violation, std::nullopt);
+  }
+  fmt::print("all served within {:.2f} s\n", to_seconds(longest_time));
+}
+
+INSTANTIATE_TEST_SUITE_P(Replicas, LostHostTest, testing::Values(4, 6),
                          testing::PrintToStringParamName());
 
 }  // namespace

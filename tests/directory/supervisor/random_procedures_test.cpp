@@ -20,7 +20,6 @@ constexpr std::uint64_t default_seed_count = 3;
 constexpr std::uint64_t default_seed_count = 60;
 #endif
 constexpr int procedure_count = 8;
-constexpr std::uint32_t machine_count = 5;
 /// Covers an override's expiry, a checkpoint request to a dead source and a lost start-up proposal.
 constexpr Duration service_timeout = 40s;
 
@@ -37,9 +36,11 @@ void check_property(bool holds, const char* description) {
 
 class ProcedureRun {
  public:
-  ProcedureRun(std::uint64_t seed, const Disk& foreign_disk)
-      : replica_count_(1 + 2 * (seed % 3)),
-        tier_(replica_count_, seed, machine_count),
+  /// The count starts at one of `replica_counts`, which ascend, and changes among them.
+  ProcedureRun(std::uint64_t seed, const Indexes& replica_counts, const Disk& foreign_disk)
+      : replica_counts_(replica_counts),
+        replica_count_(replica_counts[seed % replica_counts.size()]),
+        tier_(replica_count_, seed, replica_counts.back()),
         foreign_disk_(foreign_disk) {}
 
   /// Returns the property that was violated, if any.
@@ -69,6 +70,7 @@ class ProcedureRun {
   Indexes list_members() const {
     return recovery::list_indexes(recovery::make_replica_range(replica_count_));
   }
+  std::uint32_t get_minority_size() const { return (replica_count_ - 1) / 2; }
   std::uint32_t draw_member() { return tier_.random.draw_below(replica_count_); }
   template <typename Value>
   const Value& draw_element(const std::vector<Value>& values) {
@@ -100,7 +102,7 @@ class ProcedureRun {
   /// Replicas that were removed or never added take part.
   void inject_process_faults() {
     for (auto count = tier_.random.draw_below(6); count > 0; --count) {
-      const std::uint32_t index = tier_.random.draw_below(machine_count);
+      const std::uint32_t index = tier_.random.draw_below(tier_.machines.size());
       const std::uint64_t kind = tier_.random.draw_below(6);
       log_event("fault", {{"kind", kind}, {"replica", index}});
       if (kind == 0) {
@@ -158,7 +160,7 @@ class ProcedureRun {
 
   void restore_all() {
     const StoreState backup = draw_element(backups_);
-    const Indexes missed = draw_members(tier_.random.draw_below(replica_count_ / 2 + 1));
+    const Indexes missed = draw_members(tier_.random.draw_below(get_minority_size() + 1));
     std::ranges::for_each(list_members(), [&](auto index) { tier_.kill_replica(index); });
     for (const Indexes& indexes : {list_other_members(missed), missed}) {
       for (const std::uint32_t index : indexes) {
@@ -229,11 +231,11 @@ class ProcedureRun {
 
   void resize_tier() {
     const std::uint64_t acknowledged_hash = get_acknowledged_hash();
-    const std::uint32_t replica_count = 1 + 2 * tier_.random.draw_below(3);
+    const std::uint32_t replica_count = draw_element(replica_counts_);
     if ((replica_count == 1) != (replica_count_ == 1)) {
       commands_.resize_by_restore(std::exchange(replica_count_, replica_count), replica_count);
       // The operator also empties the machines of an earlier removal, which may have missed it.
-      for (std::uint32_t index = 1; replica_count == 1 && index < machine_count; ++index) {
+      for (std::uint32_t index = 1; replica_count == 1 && index < tier_.machines.size(); ++index) {
         tier_.machines[index].disk = {};
       }
       inject_process_faults();
@@ -259,7 +261,7 @@ class ProcedureRun {
   void replace_disks() {
     const std::uint64_t acknowledged_hash = get_acknowledged_hash();
     Indexes foreign_indexes;
-    for (const std::uint32_t index : draw_members(replica_count_ / 2)) {
+    for (const std::uint32_t index : draw_members(get_minority_size())) {
       tier_.kill_replica(index);
       const std::uint64_t kind = tier_.random.draw_below(4);
       log_event("disk_replaced", {{"kind", kind}, {"replica", index}});
@@ -283,7 +285,7 @@ class ProcedureRun {
   // A machine that no sound replica reaches may serve its own past, which is a stated limit.
   void roll_back_machines() {
     const std::uint64_t acknowledged_hash = get_acknowledged_hash();
-    const Indexes indexes = draw_members(replica_count_ / 2);
+    const Indexes indexes = draw_members(get_minority_size());
     for (const std::uint32_t index : indexes) {
       const MachineCopy& copy = draw_element(copies_[index]);
       log_event("machine_rolled_back", {{"replica", index}, {"address_count", copy.address_count}});
@@ -301,22 +303,31 @@ class ProcedureRun {
     check_service(list_members(), acknowledged_hash);
   }
 
+  const Indexes replica_counts_;
   std::uint32_t replica_count_;
   SimulatedTier tier_;
   OperatorCommands commands_{tier_};
   const Disk& foreign_disk_;
   std::vector<StoreState> backups_;
-  std::array<std::vector<MachineCopy>, machine_count> copies_;
+  std::map<std::uint32_t, std::vector<MachineCopy>> copies_;
   std::uint32_t epoch_floor_ = 0;
 };
 
-TEST(RandomProceduresTest, OnlyAnOperatorLosesEntriesAndNoMoreThanItSays) {
+void run_seeds(const Indexes& replica_counts, std::uint64_t seed_count) {
   const Disk foreign_disk = OperatorCommands::create_foreign_disk(4);
-  for (const std::uint64_t seed : list_seeds(default_seed_count)) {
-    if (const auto violation = ProcedureRun(seed, foreign_disk).run_procedures()) {
+  for (const std::uint64_t seed : list_seeds(seed_count)) {
+    if (const auto violation = ProcedureRun(seed, replica_counts, foreign_disk).run_procedures()) {
       ADD_FAILURE() << "seed " << seed << ": " << *violation;
     }
   }
+}
+
+TEST(RandomProceduresTest, OnlyAnOperatorLosesEntriesAndNoMoreThanItSays) {
+  run_seeds({1, 3, 5}, default_seed_count);
+}
+
+TEST(RandomProceduresTest, HoldsWithEvenCountsToo) {
+  run_seeds({1, 3, 4, 4, 5, 6, 6}, default_seed_count / 2);
 }
 
 }  // namespace

@@ -1,0 +1,95 @@
+"""Four and six replicas serve with no operator although a host never returns."""
+
+import signal
+import time
+
+import pytest
+
+from cluster import Cluster, Replica, kill_replicas, start_replicas, wait_until_serving
+from driver import wait_until
+from test_absent_replicas import query_status
+from test_resize import add_replicas, remove_replicas
+
+SERVICE_DEADLINE = 10.0
+
+
+def start_within_deadline(replicas: list[Replica]) -> None:
+    for replica in replicas:
+        replica.start_process()
+    wait_until(lambda: all(replica.get_health().get("is_serving") for replica in replicas),
+               SERVICE_DEADLINE)
+
+
+@pytest.mark.parametrize("cluster", [4, 6], indirect=True)
+def test_write_survives_a_lost_host_and_a_minority_of_rollbacks(cluster: Cluster) -> None:
+    """The last writes are left on one running disk."""
+    replica_count = len(cluster.replicas)
+    minority_size = (replica_count - 1) // 2
+    lost, sound, *others = cluster.list_leader_first()
+    rolled_back, lagging = others[:minority_size], others[minority_size:]
+    for replica in rolled_back:
+        replica.copy_disk()
+    kill_replicas(lagging)
+    cluster.write_contacts(sound)
+    kill_replicas(cluster.replicas)
+    for replica in rolled_back:
+        replica.roll_back_disk()
+    start_within_deadline([sound, *others])
+    cluster.write_contacts(lagging[0])
+    start_replicas([lost])
+    cluster.check_durability()
+
+
+@pytest.mark.parametrize("cluster", [4], indirect=True)
+def test_hosts_that_stop_seconds_apart_serve_without_the_last(cluster: Cluster) -> None:
+    cluster.write_contacts(cluster.replicas[0])
+    for replica in cluster.replicas:
+        replica.stop_process(signal.SIGTERM)
+        time.sleep(0 if replica is cluster.replicas[-1] else 3)
+    start_within_deadline(cluster.replicas[:-1])
+    cluster.check_durability()
+
+
+@pytest.mark.parametrize("cluster", [6], indirect=True)
+def test_six_replicas_serve_and_restart_without_a_site(cluster: Cluster) -> None:
+    leader, neighbour, *remaining = cluster.list_leader_first()
+    cluster.write_contacts(leader)
+    kill_replicas([leader, neighbour])
+    writer = cluster.start_writer(remaining[0])
+    wait_until(lambda: cluster.try_write(writer))
+    for replica in remaining:
+        wait_until(lambda: len(replica.list_events("configuration_stored")[-1]["participants"]) == 5,
+                   45)
+    kill_replicas(remaining)
+    start_within_deadline(remaining)
+    cluster.check_durability()
+
+
+@pytest.mark.parametrize("cluster", [4], indirect=True)
+def test_two_empty_disks_wait_for_the_missing_replica(cluster: Cluster) -> None:
+    sound, *emptied, missing = cluster.replicas
+    sound.stop_process()
+    cluster.write_contacts(missing)
+    kill_replicas(cluster.replicas)
+    for replica in emptied:
+        replica.wipe_disk()
+    for replica in (sound, *emptied):
+        replica.start_process()
+    wait_until(lambda: (query_status(cluster)["recovery"] or {}).get("missing_replicas") == [3])
+    assert query_status(cluster)["recovery"]["command"] is None
+    start_replicas([missing])
+    cluster.check_durability()
+
+
+@pytest.mark.parametrize("cluster", [3, 5], indirect=True)
+def test_count_rises_by_one_and_falls_again_within_one_generation(cluster: Cluster) -> None:
+    replica_count = len(cluster.replicas)
+    first = cluster.replicas[0]
+    cluster.write_contacts(first)
+    add_replicas(cluster, replica_count + 1)
+    cluster.write_contacts(cluster.replicas[-1])
+    kill_replicas(remove_replicas(cluster, replica_count))
+    wait_until_serving(cluster.replicas)
+    assert first.get_metric("replicas") == replica_count
+    assert first.count_events("formation_started") == 1
+    cluster.check_durability()
