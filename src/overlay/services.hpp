@@ -19,6 +19,9 @@ struct Location {
   AddressList supernodes;  ///< Empty when the user is not known to be attached.
   /// Only in a location hint: the directory's log time when it answered.
   Duration log_time{};
+  /// Only from the index, without `supernodes`: a call router that reaches the user if it is
+  /// invisible. An offline user has one too.
+  Address forwarder;
 };
 
 /// A random sample of the peers that report to one replica.
@@ -239,6 +242,8 @@ class AttachmentService {
 
   /// Returns up to `count` cached supernodes at random, attached or not. Works before sign-in.
   virtual std::vector<Address> sample_supernodes(std::size_t count) = 0;
+  /// Returns the cached peers that were reachable and did not serve.
+  virtual std::vector<Address> list_candidates() const { return {}; }
 
   /// Reports that `supernode` did not answer. If it is an attachment, it is probed at once.
   virtual void report_unresponsive(TimePoint now, const Address& supernode) = 0;
@@ -258,6 +263,8 @@ class ContactService {
 
   /// Returns false only if the device holds the current block list, and `user` is not in it.
   virtual bool may_be_blocked(UserId user) const = 0;
+  /// Returns false if this user is invisible, and `caller` is not known as a mutual contact.
+  virtual bool try_admit_caller(TimePoint /*now*/, UserId /*caller*/) { return true; }
 
   virtual KeyQuery build_key_query(UserId contact) const = 0;
   /// Returns a key of this user if `watcher` is the latest known session of a contact that is not

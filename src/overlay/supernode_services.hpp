@@ -14,6 +14,8 @@ struct AttachedClient {
   bool is_primary = false;
   /// The source of its last keepalive.
   Address address;
+  /// Nobody but the client may learn that it is attached.
+  bool is_invisible = false;
 };
 
 enum class DetachReason : std::uint8_t {

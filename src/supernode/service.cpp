@@ -9,7 +9,11 @@ namespace cedarline::supernode {
 
 struct Service::Components {
   Components(overlay::Context& context, overlay::SupernodeHost& host)
-      : relay(context, host), call_router(context, host, relay), presence_index(context, host) {}
+      : relay(context, host),
+        call_router(
+            context, host, relay,
+            [this](UserId user) { return presence_index.find_invisible_attachments(user); }),
+        presence_index(context, host) {}
 
   Relay relay;
   CallRouter call_router;

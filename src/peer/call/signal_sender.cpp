@@ -46,7 +46,8 @@ void SignalSender::update_routes(TimePoint now) {
   const overlay::AddressList& hinted = locator_.get_hint().supernodes;
   const overlay::AddressList& indexed = locator_.get_indexed_location().supernodes;
   const bool uses_cache = indexed.empty() && reported_.empty();
-  const std::array lists{&std::as_const(reported_), &hinted, uses_cache ? &cached_ : &indexed};
+  const std::array lists{&std::as_const(reported_), &hinted, uses_cache ? &cached_ : &indexed,
+                         &locator_.get_forwarders()};
   const auto get_address = [](const Route& route) { return route.endpoint.address; };
   std::erase_if(routes_, [&](const Route& route) {
     return std::ranges::none_of(lists, [&](const overlay::AddressList* list) {

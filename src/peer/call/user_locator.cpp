@@ -11,6 +11,8 @@ constexpr Duration start_duration = 1500ms;
 constexpr Duration start_hint_interval = 125ms;
 /// The index takes seconds to learn a new location, and each lookup loads supernodes.
 constexpr Duration answered_index_interval = 1s;
+/// The latest, and the one before it, whose reply may still be due.
+constexpr std::size_t forwarders_max = 2;
 
 }  // namespace
 
@@ -69,6 +71,13 @@ void UserLocator::handle_index_result(TimePoint now, const Result<overlay::Locat
   --index_.open_count;
   if (location) {
     is_user_listed_ = !location->supernodes.empty();
+    if (*is_user_listed_) {
+      forwarders_.clear();
+    } else if (location->forwarder != Address{} &&
+               std::ranges::count(forwarders_, location->forwarder) == 0) {
+      forwarders_.insert(forwarders_.begin(), location->forwarder);
+      forwarders_.resize(std::min(forwarders_.size(), forwarders_max));
+    }
   }
   if (location && !location->supernodes.empty()) {
     index_answer_time_ = now;

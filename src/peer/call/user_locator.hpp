@@ -19,6 +19,8 @@ class UserLocator {
   void distrust_index() { is_index_stale_ = true; }
 
   const overlay::Location& get_indexed_location() const { return index_.location; }
+  /// Returns the index members that did not list the user. They reach it if it is invisible.
+  const overlay::AddressList& get_forwarders() const { return forwarders_; }
   /// Returns the latest hint with the highest epoch; its epoch is 0 before the first.
   const overlay::Location& get_hint() const { return hint_.location; }
   /// Returns whether the directory has shown a session before `epoch` to be the current one.
@@ -51,6 +53,7 @@ class UserLocator {
   UserId user_;
   Source index_;
   Source hint_;
+  overlay::AddressList forwarders_;
   /// When the index last named supernodes; `never` if its last answer named none.
   TimePoint index_answer_time_ = never;
   TimePoint hint_retry_time_ = never;

@@ -60,6 +60,7 @@ void LocationLookup::handle_response(TimePoint now, std::optional<ByteView> payl
     return;
   }
   overlay::Location location{Epoch{response->epoch()}};
+  location.forwarder = wire::to_address(response->forwarder());
   for (const std::uint64_t address : response->supernodes()) {
     location.supernodes.push_back(wire::to_address(address));
   }

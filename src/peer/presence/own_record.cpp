@@ -71,6 +71,10 @@ bool OwnRecord::adopt_latest(TimePoint now) {
 void OwnRecord::fill_record_body(const crypto::Suite& suite, const Version& version,
                                  std::uint32_t list_version, ChangeTags tags,
                                  RecordBody& body) const {
+  if (adopted_presence_ == Presence::invisible) {
+    body.key_version = invisible_key_version;
+    return;
+  }
   body.list_version = adopted_access_ ? adopted_access_->list_version : list_version;
   if (const std::uint32_t later_count = list_version - body.list_version;
       later_count < tags.size()) {

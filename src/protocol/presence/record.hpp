@@ -75,6 +75,8 @@ std::uint8_t compute_change_tag(UserId owner, std::uint32_t list_version, UserId
 inline constexpr std::size_t presence_plaintext_size = 4;
 /// The key version of a record without a presence, which no key decrypts.
 inline constexpr std::uint32_t no_key_version = UINT32_MAX;
+/// The key version of an invisible user's record. Members pass it to no poller and no lookup.
+inline constexpr std::uint32_t invisible_key_version = UINT32_MAX - 1;
 
 /// The part of a record that a watching client needs.
 struct RecordContent {
@@ -101,6 +103,7 @@ struct Record {
 
   bool operator==(const Record&) const = default;
   UserId get_user() const { return ticket.claims.user; }
+  bool is_invisible() const { return body.key_version == invisible_key_version; }
 };
 
 inline Version get_version(const Record* record) {

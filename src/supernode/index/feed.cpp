@@ -207,8 +207,7 @@ bool Feed::apply_changes(TimePoint now, Subscriber& subscriber, const pb::Subscr
     subscriber.updates.erase_user(user);
     if (version == Version{} && is_awaited(user)) {
       subscriber.updates.mark_changed(user, awaited_version);
-    } else if (!is_equivalent(get_state(owner_.get_records().find_entry(user)), version,
-                              Granularity::content)) {
+    } else if (!is_equivalent(get_state(owner_.find_entry(user)), version, Granularity::content)) {
       subscriber.updates.mark_changed(user, version);
     }
   }
@@ -219,14 +218,13 @@ bool Feed::is_awaited(UserId user) const {
   if (destination_ != link::Channel::presence_index) {
     return false;
   }
-  const RecordEntry* entry = owner_.get_records().find_entry(user);
+  const RecordEntry* entry = owner_.find_entry(user);
   return entry != nullptr ? entry->get_state().is_live() : !owner_.is_absence_known(user);
 }
 
 Digest Feed::compute_entry_digest(UserId user) const {
-  return compute_digest(user) ^ compute_digest(user,
-                                               get_state(owner_.get_records().find_entry(user)),
-                                               Granularity::content);
+  return compute_digest(user) ^
+         compute_digest(user, get_state(owner_.find_entry(user)), Granularity::content);
 }
 
 Feed::Subscriber* Feed::find_subscriber(SubscriberKey key) {

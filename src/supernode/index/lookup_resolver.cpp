@@ -85,6 +85,9 @@ void LookupResolver::handle_response(TimePoint now, const Key& key, Lease member
     lookup.answer.Clear();
     lookup.answer.set_epoch(response->epoch());
     *lookup.answer.mutable_supernodes() = response->supernodes();
+    if (response->supernodes().empty()) {
+      lookup.answer.set_forwarder(get_address(member).to_integer());
+    }
   }
   const bool is_final = is_valid && (response->supernodes_size() > 0 || !response->is_incomplete());
   if (is_final) {

@@ -15,6 +15,17 @@ SubscriberKey make_key(const Address& poller, std::uint32_t group_index) {
   return SubscriberKey{(poller.to_integer() << depth_max) | group_index};
 }
 
+// The standbys of a lapsed record may still reach the user.
+overlay::AddressList list_attachments(const Record& record) {
+  overlay::AddressList attachments;
+  for (const Lease lease : record.body.leases) {
+    if (lease != Lease{} && !record.version.is_detached()) {
+      attachments.push_back(get_address(lease));
+    }
+  }
+  return attachments;
+}
+
 }  // namespace
 
 MemberService::MemberService(overlay::Context& context, Messenger& messenger,
@@ -180,6 +191,13 @@ std::optional<pb::Response> MemberService::handle_publication(TimePoint now, con
     if (!held || !version.is_live()) {
       continue;
     }
+    // Only a supernode that the user has chosen as its server learns of a later, invisible record.
+    if (!is_stored && held->is_invisible() &&
+        (update.kind != UpdateKind::complete ||
+         get_address(update.record.body.leases.front()) != sender.address ||
+         !store_.try_verify_update(now, sender, update))) {
+      continue;
+    }
     if (held_version > version) {
       newer_versions.try_append_version(update.user, held_version);
     }
@@ -252,16 +270,23 @@ pb::Response MemberService::list_publications(TimePoint now, const Sender& sende
 pb::Response MemberService::handle_lookup(UserId user) {
   pb::Response response;
   response.set_is_incomplete(!is_absence_known(user));
-  if (const RecordEntry* entry = store_.find_verified_entry(user)) {
+  const RecordEntry* held = store_.find_verified_entry(user);
+  if (const RecordEntry* entry = store_.find_visible_entry(user)) {
     response.set_epoch(to_underlying(entry->record->version.epoch));
-    // The standbys of a lapsed record may still reach the user.
-    for (const Lease lease : entry->record->body.leases) {
-      if (lease != Lease{} && !entry->record->version.is_detached()) {
-        response.add_supernodes(get_address(lease).to_integer());
-      }
+  }
+  if (held != nullptr && !held->record->is_invisible()) {
+    for (const Address& address : list_attachments(*held->record)) {
+      response.add_supernodes(address.to_integer());
     }
   }
   return response;
+}
+
+overlay::AddressList MemberService::find_invisible_attachments(UserId user) {
+  const RecordEntry* entry = get_records().find_entry(user);
+  entry = entry != nullptr && entry->record->is_invisible() ? store_.find_verified_entry(user)
+                                                            : nullptr;
+  return entry != nullptr ? list_attachments(*entry->record) : overlay::AddressList();
 }
 
 bool MemberService::send_broadcast(TimePoint now) {
@@ -287,7 +312,7 @@ bool MemberService::send_broadcast(TimePoint now) {
   if (!broadcasts_.can_send() || open_delegation_count_ >= open_delegations_max) {
     return false;
   }
-  if (const Bytes batch = broadcasts_.take_batch(*this); !batch.empty()) {
+  if (const Bytes batch = broadcasts_.take_batch(BroadcastSource(*this)); !batch.empty()) {
     broadcasts_.acknowledge_batch();
     queue_or_delegate_batch(now, std::string(as_string_view(batch)));
   }

@@ -27,8 +27,22 @@ class MemberService final : private Feed::Owner {
   RevocationTable& get_revocations() { return revocations_; }
   AntiEntropy& get_anti_entropy() { return anti_entropy_; }
   const RecordTable& get_records() const override { return store_.get_records(); }
+  /// Returns the attachments of `user` if it is invisible, and otherwise none.
+  overlay::AddressList find_invisible_attachments(UserId user);
 
  private:
+  /// What other members are sent: invisible records too.
+  struct BroadcastSource final : RecordSource {
+    explicit BroadcastSource(const MemberService& service) : service(service) {}
+    const RecordTable& get_records() const override { return service.get_records(); }
+    bool is_absence_known(UserId user) const override { return service.is_absence_known(user); }
+
+    const MemberService& service;
+  };
+
+  const RecordEntry* find_entry(UserId user) const override {
+    return store_.find_visible_entry(user);
+  }
   bool is_absence_known(UserId user) const override;
   void handle_user_added(TimePoint /*now*/, UserId user) override {
     store_.find_verified_entry(user);

@@ -41,6 +41,10 @@ TimePoint PresenceIndex::poll_timeout() const {
   return node_ ? node_->poll_timeout() : no_deadline;
 }
 
+overlay::AddressList PresenceIndex::find_invisible_attachments(UserId user) {
+  return node_ ? node_->member.find_invisible_attachments(user) : overlay::AddressList();
+}
+
 PresenceIndex::Statistics PresenceIndex::get_statistics() const {
   return {.group_count = std::size_t{1} << node_->membership.get_depth(),
           .supernode_count = node_->membership.get_member_count(),

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "overlay/services.hpp"
 #include "overlay/supernode_services.hpp"
 
 namespace cedarline::presence {
@@ -32,6 +33,8 @@ class PresenceIndex final : public overlay::SupernodeComponent {
   void handle_timeout(TimePoint now) override;
   TimePoint poll_timeout() const override;
 
+  /// As a member of the user's group: the attachments of `user` if it is invisible.
+  overlay::AddressList find_invisible_attachments(UserId user);
   Statistics get_statistics() const;
 
  private:

@@ -30,6 +30,10 @@ class RecordSource {
  public:
   virtual ~RecordSource() = default;
   virtual const RecordTable& get_records() const = 0;
+  /// Returns the entry that a subscriber of `user` is told of, or null.
+  virtual const RecordEntry* find_entry(UserId user) const {
+    return get_records().find_entry(user);
+  }
   /// Returns false if the record of `user` may only be late, so its absence must not be reported.
   virtual bool is_absence_known(UserId user) const = 0;
 };

@@ -11,7 +11,18 @@ constexpr Rate verification_rate{.units_per_second = 2000, .burst_units = 1000};
 constexpr int erasure_sweep_count = 15;
 static_assert(erasure_sweep_count * sweep_interval > presence_lag_max);
 
+Version get_visible_state(const RecordEntry* entry) {
+  return entry != nullptr && !entry->record->is_invisible() ? entry->get_state() : Version{};
+}
+
 }  // namespace
+
+const RecordEntry* ReplicaStore::find_visible_entry(UserId user) const {
+  const RecordEntry* entry = records_.find_entry(user);
+  return entry != nullptr && !entry->record->is_invisible()
+             ? entry
+             : last_visible_records_.find_entry(user);
+}
 
 const RecordEntry* ReplicaStore::find_verified_entry(UserId user) {
   RecordEntry* entry = records_.find_entry(user);
@@ -23,7 +34,7 @@ const RecordEntry* ReplicaStore::find_verified_entry(UserId user) {
     return entry;
   }
   ++context_.drops.unauthenticated;
-  handle_change(user, entry->get_state(), {});
+  handle_change(user, entry, nullptr);
   records_.erase_entry(user);
   return nullptr;
 }
@@ -33,8 +44,10 @@ bool ReplicaStore::store_record(TimePoint now, const Sender& sender, Update upda
   const UserId user = update.user;
   const Version version = update.record.version;
   const RecordEntry* held = records_.find_entry(user);
-  if (held != nullptr && version <= held->record->version &&
-      update.record.signature != held->record->signature) {
+  const bool turns_invisible =
+      held != nullptr && update.record.is_invisible() && !held->record->is_invisible();
+  if (turns_invisible || (held != nullptr && version <= held->record->version &&
+                          update.record.signature != held->record->signature)) {
     held = find_verified_entry(user);
   }
   const Record* held_record = held != nullptr ? held->record.get() : nullptr;
@@ -67,10 +80,22 @@ bool ReplicaStore::store_record(TimePoint now, const Sender& sender, Update upda
                          get_address) > 0) {
     handle_takeover_(now, update.record.ticket);
   }
-  handle_change(user, get_state(held), version);
-  records_.store_entry(
-      {.record = share_record(context_.record_pool, update.record), .is_verified = is_verified});
+  if (turns_invisible && held != nullptr) {
+    last_visible_records_.store_entry(
+        {.record = held->record, .is_hidden = true, .unused_count = held->unused_count});
+  } else if (!update.record.is_invisible()) {
+    last_visible_records_.erase_entry(user);
+  }
+  RecordEntry entry{.record = share_record(context_.record_pool, update.record),
+                    .is_verified = is_verified};
+  handle_change(user, held, &entry);
+  records_.store_entry(std::move(entry));
   return true;
+}
+
+bool ReplicaStore::try_verify_update(TimePoint now, const Sender& sender, const Update& update) {
+  return sender.try_charge(now, verification_limiter_, verification_rate) &&
+         verify_update(context_, update, {});
 }
 
 bool ReplicaStore::detach_record(UserId user, const Version& version) {
@@ -81,8 +106,9 @@ bool ReplicaStore::detach_record(UserId user, const Version& version) {
   }
   Record record = *entry->record;
   record.version = record.version.to_detached();
-  handle_change(user, entry->get_state(), record.version);
+  const RecordEntry previous = *entry;
   entry->record = share_record(context_.record_pool, record);
+  handle_change(user, &previous, entry);
   entry->unused_count = 0;
   return true;
 }
@@ -126,18 +152,19 @@ void ReplicaStore::toggle_digest(Digests& digests, UserId user, const Version& s
   }
 }
 
-void ReplicaStore::handle_change(UserId user, const Version& previous, const Version& current) {
-  toggle_digest(digests_, user, previous);
-  toggle_digest(digests_, user, current);
-  feed_.mark_changed(user, previous, current);
+void ReplicaStore::handle_change(UserId user, const RecordEntry* previous,
+                                 const RecordEntry* current) {
+  toggle_digest(digests_, user, get_state(previous));
+  toggle_digest(digests_, user, get_state(current));
+  feed_.mark_changed(user, get_visible_state(previous), get_visible_state(current));
 }
 
 void ReplicaStore::update_lapse(RecordEntry& entry) {
   if (const bool is_hidden = entry.unused_count >= lapse_sweep_count;
       entry.is_hidden != is_hidden) {
-    const Version previous = entry.get_state();
+    const RecordEntry previous = entry;
     entry.is_hidden = is_hidden;
-    handle_change(entry.record->get_user(), previous, entry.get_state());
+    handle_change(entry.record->get_user(), &previous, &entry);
   }
 }
 
@@ -153,7 +180,7 @@ bool ReplicaStore::age_entry(TimePoint now, RecordEntry& entry) {
     return false;
   }
   if (entry.unused_count >= (is_foreign ? lapse_sweep_count / 2 : erasure_sweep_count)) {
-    handle_change(user, entry.get_state(), {});
+    handle_change(user, &entry, nullptr);
     return true;
   }
   ++entry.unused_count;
@@ -164,6 +191,10 @@ bool ReplicaStore::age_entry(TimePoint now, RecordEntry& entry) {
 void ReplicaStore::sweep_records(TimePoint now, bool is_aging,
                                  absl::FunctionRef<void(const Record&)> visit_live_record) {
   range_ = membership_.get_hosted_range();
+  if (is_aging) {
+    last_visible_records_.erase_entries_if(
+        {}, [](RecordEntry& entry) { return entry.unused_count++ >= erasure_sweep_count; });
+  }
   Digests digests{};
   records_.erase_entries_if({}, [&](RecordEntry& entry) {
     if (is_aging && age_entry(now, entry)) {

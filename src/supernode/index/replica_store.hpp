@@ -33,10 +33,16 @@ class ReplicaStore {
   /// Verifies the held record, and discards it if it is forged.
   const RecordEntry* find_verified_entry(UserId user);
 
+  /// For pollers and lookups. An invisible user appears to have signed out when it turned
+  /// invisible, whatever it has published since.
+  const RecordEntry* find_visible_entry(UserId user) const;
+
   /// Stores the record in `update` if it is newer, applicable and not found forged. `sender` is
   /// charged for the verification; account 0 for a repair, which this member has requested.
   bool store_record(TimePoint now, const Sender& sender, Update update,
                     bool may_defer_verification);
+  /// Returns false too if `sender` has used up its verifications.
+  bool try_verify_update(TimePoint now, const Sender& sender, const Update& update);
   /// Sets the detached bit of the record of `user`, unless that is newer than `version`.
   bool detach_record(UserId user, const Version& version);
   /// Applies a batch from another member of the group. `unused_counts` may be empty.
@@ -61,7 +67,8 @@ class ReplicaStore {
 
   Position get_bucket_width() const { return (range_.last - range_.first) / bucket_count + 1; }
   void toggle_digest(Digests& digests, UserId user, const Version& state) const;
-  void handle_change(UserId user, const Version& previous, const Version& current);
+  /// `previous` and `current` may be null.
+  void handle_change(UserId user, const RecordEntry* previous, const RecordEntry* current);
   void update_lapse(RecordEntry& entry);
   /// Returns whether `entry` is to be erased.
   bool age_entry(TimePoint now, RecordEntry& entry);
@@ -71,6 +78,8 @@ class ReplicaStore {
   Feed& feed_;
   TakeoverHandler handle_takeover_;
   RecordTable records_;
+  /// The records that invisible ones have replaced, hidden, until they expire like detached ones.
+  RecordTable last_visible_records_;
   Range range_;
   Digests digests_{};
   SharedRateLimiter verification_limiter_;

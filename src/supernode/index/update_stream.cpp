@@ -66,7 +66,7 @@ void UpdateStream::acknowledge_batch() {
 
 bool UpdateStream::append_change(Bytes& batch, UserId user, const RecordSource& source,
                                  const Version& base) {
-  const RecordEntry* entry = source.get_records().find_entry(user);
+  const RecordEntry* entry = source.find_entry(user);
   const Version state = get_state(entry);
   if (base != awaited_version && is_equivalent(state, base, granularity_)) {
     return true;
@@ -86,9 +86,8 @@ Digest UpdateStream::compute_unsent_digest(const RecordSource& source) const {
   Digest digest = 0;
   for (const auto* queue : {&queues_->pending, &queues_->deferred}) {
     for (const auto& [user, base] : *queue) {
-      digest ^=
-          compute_digest(user, base, granularity_) ^
-          compute_digest(user, get_state(source.get_records().find_entry(user)), granularity_);
+      digest ^= compute_digest(user, base, granularity_) ^
+                compute_digest(user, get_state(source.find_entry(user)), granularity_);
     }
   }
   return digest;

@@ -37,10 +37,12 @@ constexpr std::size_t return_routes_max = 8192;
 
 }  // namespace
 
-CallRouter::CallRouter(overlay::Context& context, overlay::SupernodeHost& host, Relay& relay)
+CallRouter::CallRouter(overlay::Context& context, overlay::SupernodeHost& host, Relay& relay,
+                       InvisibleUserLocator locate_invisible_user)
     : context_(context),
       host_(host),
       relay_(relay),
+      locate_invisible_user_(std::move(locate_invisible_user)),
       port_(context.links, link::Channel::call_router, *this),
       validator_(context),
       hash_seed_(context.random()),
@@ -64,15 +66,47 @@ void CallRouter::handle_signal(TimePoint now, const Origin& origin, ByteView dat
   if (context_.drops_forwarded_traffic) {
     return;
   }
-  if (const overlay::AttachedClient* client = host_.find_client(signal->user)) {
+  const overlay::AttachedClient* client = host_.find_client(signal->user);
+  // The notice goes first, so that its delay does not depend on whether the user is invisible.
+  if ((client == nullptr || client->is_invisible) && !origin.is_from_member &&
+      try_consume_uplink(now, not_attached_limiter_, not_attached_uplink_share, 0)) {
+    send_notice(now, origin, call::MediaType::not_attached, signal->token);
+  }
+  if (client != nullptr) {
     route_signal(now, origin, *signal, *client, std::nullopt);
+  } else if (signal->payload.size() >= call::notice_size) {
+    hold_signal(now, origin, signal->user, datagram);
+    forward_to_invisible_user(now, origin, *signal, datagram);
+  }
+}
+
+void CallRouter::forward_to_invisible_user(TimePoint now, const Origin& origin,
+                                           const call::RelayDatagram& signal, ByteView datagram) {
+  overlay::AddressList routers =
+      origin.is_from_member ? overlay::AddressList() : locate_invisible_user_(signal.user);
+  routers.erase(std::remove(routers.begin(), routers.end(), host_.get_public_address()),
+                routers.end());
+  if (routers.empty() || !admit_signal(now, origin, signal)) {
     return;
   }
-  if (signal->payload.size() >= call::notice_size) {
-    hold_signal(now, origin, signal->user, datagram);
+  call::RoutedSignal routed;
+  call::ForwardedSignal& forwarded = *routed.mutable_forwarded();
+  forwarded.set_sender(add_return_route(now, origin, signal, true));
+  forwarded.set_signal(datagram.data(), datagram.size());
+  forwarded.set_is_from_member(true);
+  for (const Address& router : routers) {
+    port_.send_message(now, port_.connect(now, router), link::Channel::call_router,
+                       wire::serialize_message(routed));
   }
-  if (try_consume_uplink(now, not_attached_limiter_, not_attached_uplink_share, 0)) {
-    send_notice(now, origin, call::MediaType::not_attached, signal->token);
+}
+
+// Any other notice would show the sender that the signal was passed on.
+void CallRouter::handle_invisible_user_reply(TimePoint now, ReturnRoute& route, ByteView notice) {
+  const auto reply = call::parse_media_datagram(notice);
+  if (reply && reply->type == call::MediaType::signal_reply && reply->token == route.token &&
+      !reply->payload.empty() && reply->payload.size() <= route.reply_size_max) {
+    route.reply_size_max = 0;
+    send_notice(now, route.origin, call::MediaType::signal_reply, route.token, reply->payload);
   }
 }
 
@@ -106,14 +140,14 @@ void CallRouter::route_signal(TimePoint now, const Origin& origin,
                               const overlay::AttachedClient& client,
                               std::optional<Duration> hold_duration) {
   if (!admit_signal(now, origin, signal)) {
+    // The not_attached notice has a cookie too.
+    if (!client.is_invisible && !is_validated(now, origin, signal)) {
+      send_notice(now, origin, call::MediaType::challenge, signal.token);
+    }
     return;
   }
-  // The source may be forged, and a held signal has already drawn a not_attached notice.
-  const std::size_t reply_size_max =
-      signal.payload.size() - (hold_duration ? call::notice_size : 0);
   call::RoutedSignal routed;
-  routed.set_return_id(add_return_route(
-      now, {origin, signal.token, signal.user, reply_size_max, now + return_route_lifetime}));
+  routed.set_return_id(add_return_route(now, origin, signal, hold_duration || client.is_invisible));
   routed.set_payload(signal.payload.data(), signal.payload.size());
   routed.set_observed_address(client.address.to_integer());
   routed.set_hold_duration_ms(to_milliseconds(hold_duration.value_or(Duration{})).count());
@@ -133,6 +167,11 @@ RateLimiter& CallRouter::get_limiter(LimiterTable& table, UserId user, std::uint
   return table[hash_integers(hash_seed_, user, key) % table.size()];
 }
 
+bool CallRouter::is_validated(TimePoint now, const Origin& origin,
+                              const call::RelayDatagram& signal) {
+  return origin.is_forwarded() || validator_.is_cookie_valid(now, origin.endpoint, signal.cookie);
+}
+
 bool CallRouter::admit_signal(TimePoint now, const Origin& origin,
                               const call::RelayDatagram& signal) {
   const auto try_consume = [&](LimiterTable& table, std::uint64_t key, const Rate& rate) {
@@ -140,28 +179,37 @@ bool CallRouter::admit_signal(TimePoint now, const Origin& origin,
   };
   const std::size_t size = signal.payload.size();
   const Endpoint& source = origin.endpoint;
-  if (origin.is_forwarded() || validator_.is_cookie_valid(now, source, signal.cookie)) {
+  if (is_validated(now, origin, signal)) {
     return try_consume(endpoint_limiters_, source.to_integer() ^ to_underlying(origin.sender),
                        endpoint_rate) &&
            try_consume(ip_limiters_, source.address.ip, ip_rate) &&
            try_consume(user_limiters_, 0, user_rate) &&
            try_consume_uplink(now, validated_limiter_, validated_uplink_share, size);
   }
-  if (try_consume(unvalidated_user_limiters_, 0, unvalidated_user_rate) &&
-      try_consume_uplink(now, unvalidated_limiter_, unvalidated_uplink_share, size)) {
-    return true;
-  }
-  send_notice(now, origin, call::MediaType::challenge, signal.token);
-  return false;
+  return try_consume(unvalidated_user_limiters_, 0, unvalidated_user_rate) &&
+         try_consume_uplink(now, unvalidated_limiter_, unvalidated_uplink_share, size);
 }
 
-std::uint64_t CallRouter::add_return_route(TimePoint now, const ReturnRoute& route) {
+CallRouter::ReturnRoute* CallRouter::find_return_route(TimePoint now, std::uint64_t return_id) {
+  const std::uint64_t index = return_id - first_return_id_;
+  return index < return_routes_.size() && now < return_routes_[index].expiry
+             ? &return_routes_[index]
+             : nullptr;
+}
+
+std::uint64_t CallRouter::add_return_route(TimePoint now, const Origin& origin,
+                                           const call::RelayDatagram& signal, bool has_notice) {
+  // The source may be forged, so a notice that it has drawn counts against the reply.
+  const std::size_t size = signal.payload.size();
+  const std::size_t notice_size =
+      has_notice && !is_validated(now, origin, signal) ? std::min(size, call::notice_size) : 0;
   while (!return_routes_.empty() &&
          (return_routes_.front().expiry <= now || return_routes_.size() >= return_routes_max)) {
     return_routes_.pop_front();
     ++first_return_id_;
   }
-  return_routes_.push_back(route);
+  return_routes_.push_back(
+      {origin, signal.token, signal.user, size - notice_size, now + return_route_lifetime});
   return first_return_id_ + return_routes_.size() - 1;
 }
 
@@ -192,11 +240,11 @@ void CallRouter::handle_message(TimePoint now, const link::Message& message) {
 
 void CallRouter::handle_reply(TimePoint now, const link::Message& message,
                               const call::RoutedSignal& reply) {
-  const std::uint64_t index = reply.return_id() - first_return_id_;
-  if (index >= return_routes_.size() || return_routes_[index].expiry <= now) {
+  ReturnRoute* found_route = find_return_route(now, reply.return_id());
+  if (found_route == nullptr) {
     return;
   }
-  ReturnRoute& route = return_routes_[index];
+  ReturnRoute& route = *found_route;
   if (!message.session || message.session->user != route.user ||
       reply.payload().size() > route.reply_size_max) {
     ++context_.drops.unauthenticated;
@@ -219,6 +267,9 @@ void CallRouter::handle_forwarded_signal(TimePoint now, const link::Message& mes
   // A signal comes from the initiator of a link, and a notice from its responder.
   if (forwarded.has_signal() != message.session.has_value()) {
     ++context_.drops.unauthenticated;
+  } else if (ReturnRoute* route = find_return_route(now, forwarded.sender());
+             route != nullptr && !message.session) {
+    handle_invisible_user_reply(now, *route, as_byte_view(forwarded.notice()));
   } else if (!message.session) {
     const overlay::AttachedClient* client = host_.find_client(sender);
     if (client != nullptr && admit_forwarding(now, sender, message.payload.size(), 1)) {
@@ -228,11 +279,13 @@ void CallRouter::handle_forwarded_signal(TimePoint now, const link::Message& mes
                          wire::serialize_message(routed));
     }
   } else if (router == Address{}) {
-    handle_signal(now, {message.source, message.link, sender}, as_byte_view(forwarded.signal()));
+    handle_signal(now, {message.source, message.link, sender, forwarded.is_from_member()},
+                  as_byte_view(forwarded.signal()));
   } else if (host_.find_client(message.session->user) != nullptr &&
              admit_forwarding(now, message.session->user, message.payload.size(),
                               context_.links.has_link_to(router) ? 1 : new_link_cost)) {
     forwarded.clear_router();
+    forwarded.clear_is_from_member();
     forwarded.set_sender(to_underlying(message.session->user));
     port_.send_message(now, port_.connect(now, router), link::Channel::call_router,
                        wire::serialize_message(routed));

@@ -1,12 +1,17 @@
 // Passes signals from anyone to attached clients, and one reply to each back. The ends authenticate
 // signals, so the sender needs no link and the router does no public-key work. A sender that
 // cannot reach the router has one of its own attachments forward the signal over a link.
+//
+// A signal for an invisible user draws the notice for an absent one, and is passed on all the same:
+// to the client, or by a member of its index group to its attachments. Only the client replies.
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <vector>
 
 #include "base/rate_limiter.hpp"
+#include "overlay/services.hpp"
 #include "overlay/supernode_services.hpp"
 #include "supernode/relay/address_validator.hpp"
 #include "supernode/relay/relay.hpp"
@@ -15,7 +20,12 @@ namespace cedarline::supernode {
 
 class CallRouter final : public overlay::SupernodeComponent, private link::Handler {
  public:
-  CallRouter(overlay::Context& context, overlay::SupernodeHost& host, Relay& relay);
+  /// Returns the attachments of an invisible user whose record this supernode holds, or none.
+  using InvisibleUserLocator = std::function<overlay::AddressList(UserId user)>;
+
+  CallRouter(
+      overlay::Context& context, overlay::SupernodeHost& host, Relay& relay,
+      InvisibleUserLocator locate_invisible_user = [](UserId) { return overlay::AddressList(); });
 
   /// Returns whether a datagram of wire::Family::relay is for the router instead of the relay.
   static bool is_signal(ByteView datagram) {
@@ -35,6 +45,7 @@ class CallRouter final : public overlay::SupernodeComponent, private link::Handl
     /// For a forwarded signal: the link of the forwarding supernode, and its client.
     link::LinkId link{};
     UserId sender{};
+    bool is_from_member = false;
 
     bool operator==(const Origin&) const = default;
     bool is_forwarded() const { return link != link::LinkId{}; }
@@ -71,17 +82,26 @@ class CallRouter final : public overlay::SupernodeComponent, private link::Handl
   /// `hold_duration` is set for a signal that was held.
   void route_signal(TimePoint now, const Origin& origin, const call::RelayDatagram& signal,
                     const overlay::AttachedClient& client, std::optional<Duration> hold_duration);
+  void forward_to_invisible_user(TimePoint now, const Origin& origin,
+                                 const call::RelayDatagram& signal, ByteView datagram);
+  void handle_invisible_user_reply(TimePoint now, ReturnRoute& route, ByteView notice);
+  /// Returns null if the route is unknown or has expired.
+  ReturnRoute* find_return_route(TimePoint now, std::uint64_t return_id);
   void send_notice(TimePoint now, const Origin& origin, call::MediaType type, call::Token token,
                    ByteView payload = {});
   bool try_consume_uplink(TimePoint now, RateLimiter& limiter, double share,
                           std::size_t payload_size) const;
+  bool is_validated(TimePoint now, const Origin& origin, const call::RelayDatagram& signal);
   bool admit_signal(TimePoint now, const Origin& origin, const call::RelayDatagram& signal);
   RateLimiter& get_limiter(LimiterTable& table, UserId user, std::uint64_t key) const;
-  std::uint64_t add_return_route(TimePoint now, const ReturnRoute& route);
+  /// `has_notice` says that the signal has drawn a not_attached notice. Returns the route's id.
+  std::uint64_t add_return_route(TimePoint now, const Origin& origin,
+                                 const call::RelayDatagram& signal, bool has_notice);
 
   overlay::Context& context_;
   overlay::SupernodeHost& host_;
   Relay& relay_;
+  InvisibleUserLocator locate_invisible_user_;
   link::Port port_;
   AddressValidator validator_;
   std::uint64_t hash_seed_;

@@ -43,8 +43,7 @@ TEST_F(UnexpectedInputTest, ResponseToManyStaleUpdatesFitsADatagram) {
   EXPECT_GT(response->versions().users_size(), 0);
 }
 
-// journal/bug-M13.md
-TEST_F(UnexpectedInputTest, ExpectedFailureLookupOfABlockedAccountMissesAnInvisibleUser) {
+TEST_F(UnexpectedInputTest, LookupOfABlockedAccountMissesAnInvisibleUser) {
   add_supernodes(1);
   accounts["ann"].blocked_users.insert("eve");
   PresenceDevice& ann = add_device("ann");
@@ -52,6 +51,39 @@ TEST_F(UnexpectedInputTest, ExpectedFailureLookupOfABlockedAccountMissesAnInvisi
   PresenceDevice& eve = add_device("eve");
   network.run_for(20s);
   EXPECT_TRUE(eve.find_user("ann").value().supernodes.empty());
+}
+
+TEST_F(UnexpectedInputTest, ForgedPublicationDoesNotDrawTheVersionOfAnInvisibleUser) {
+  add_supernodes(1);
+  PresenceDevice& ann = add_device("ann");
+  ann.run_command({.kind = CommandKind::set_presence, .presence = Presence::invisible});
+  network.run_for(20s);
+  Bytes batch;
+  append_header(batch, UpdateKind::status, crypto::derive_user_id("ann"), {Epoch{1}, 0});
+  EXPECT_EQ(send_publication(batch).value().versions().users_size(), 0);
+}
+
+TEST_F(UnexpectedInputTest, NoChangeOfAnInvisibleUserReachesALookupOrASubscriber) {
+  add_supernodes(4);
+  accounts["eve"].contacts.insert("ann");
+  PresenceDevice& ann = add_device("ann", {0, 1});
+  PresenceDevice& eve = add_device("eve", {2});
+  const UserId user = crypto::derive_user_id("ann");
+  network.run_for(20s);
+  ASSERT_FALSE(eve.client.get_cached_attachments(user).empty());
+  ann.run_command({.kind = CommandKind::set_presence, .presence = Presence::invisible});
+  network.run_for(3s);
+  const Epoch last_visible_epoch = eve.find_user("ann").value().epoch;
+  ann.host.node = nullptr;
+  add_device("ann", {1, 3}, ann.state);
+  for (int index = 0; index < 30; ++index) {
+    EXPECT_TRUE(eve.client.get_cached_attachments(user).empty());
+    const overlay::Location location = eve.find_user("ann").value();
+    EXPECT_TRUE(location.supernodes.empty());
+    EXPECT_LE(location.epoch, last_visible_epoch);
+    network.run_for(4s);
+  }
+  EXPECT_EQ(eve.find_user("ann").value().epoch, Epoch{});
 }
 
 /// A mirror of which one client watches `user`.
