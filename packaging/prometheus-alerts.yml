@@ -7,7 +7,7 @@ groups:
         expr: max(cedarline_directory_serving) == 0 or absent(cedarline_directory_serving)
         for: 15s
         labels: {severity: critical}
-        annotations: {summary: No replica serves. Sign-ins and new calls fail.}
+        annotations: {summary: No replica serves. Sign-ins fail. New calls need witnesses.}
       - alert: DirectoryBlocked
         expr: >-
           max by (cause, command, loss_condition) (cedarline_directory_blocked) == 1
@@ -96,6 +96,33 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations: {summary: Supernodes have less than 5% spare capacity.}
+      - alert: WitnessCoverageLow
+        # A roster needs 31 eligible peers. A pool of twice that should always have one.
+        expr: >-
+          max(cedarline_directory_witness_coverage) < 0.99
+          and max(cedarline_directory_supernodes + cedarline_directory_candidates) >= 62
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: Over 1% of the users could not call without the directory.}
+      - alert: WitnessLeaseEnding
+        # The second term continues the last scraped value while no replica answers.
+        expr: >-
+          max(cedarline_directory_witness_lease_seconds
+              and cedarline_directory_witness_coverage > 0) < 3600
+          or (max(max_over_time(cedarline:witness_lease_end:time[4h])) - time() < 3600
+              unless on () cedarline_directory_witness_coverage)
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: The witnesses' leases end within an hour. New calls then need the directory.}
+      - record: cedarline:witness_lease_end:time
+        expr: >-
+          time() + max(cedarline_directory_witness_lease_seconds
+                       and cedarline_directory_witness_coverage > 0)
+      - alert: TakeoversBlocked
+        expr: min(cedarline_directory_blocked_takeover_share and cedarline_directory_serving == 1) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: Password sign-ins wait for absent witnesses.}
   - name: cedarline-calls
     rules:
       - alert: CallsFailing

@@ -134,6 +134,39 @@ std::string format_exclusion_text(const directory::ReplicaStatus& totals) {
   return text;
 }
 
+Json describe_witnesses(const directory::WitnessStatus& witnesses) {
+  return {{"lease_remaining_ms", witnesses.lease_remaining_s * std::uint64_t{1000}},
+          {"rosters", witnesses.roster_count},
+          {"open_fences", witnesses.fence_count},
+          {"blocked_takeover_share", witnesses.get_blocked_share()},
+          {"blocked_takeover_ms", witnesses.blocked_remaining_s * std::uint64_t{1000}}};
+}
+
+std::string format_hours(std::uint32_t seconds) {
+  return fmt::format("{} h {} min", seconds / 3600, seconds / 60 % 60);
+}
+
+std::string format_witness_text(const directory::WitnessStatus& witnesses) {
+  std::string text =
+      witnesses.coverage_ppm == 0
+          ? "Witnesses: none, so new calls need the directory\n"
+          : fmt::format("Witnesses: {} of the users can call without the directory for {}\n",
+                        format_share(witnesses.get_coverage()),
+                        format_hours(witnesses.lease_remaining_s));
+  if (witnesses.blocked_ppm > 0) {
+    text += fmt::format(
+        "           {} cannot sign in with a password until witnesses answer, or for {}: see "
+        "`cedarline admin end-lease-wait`\n",
+        format_share(witnesses.get_blocked_share()), format_hours(witnesses.blocked_remaining_s));
+  }
+  return text;
+}
+
+bool has_answer(const NetworkStatus& status) {
+  return std::ranges::any_of(status.replicas,
+                             [](const ReplicaReport& report) { return report.status.has_value(); });
+}
+
 }  // namespace
 
 std::string format_status_json(const NetworkStatus& status) {
@@ -159,13 +192,16 @@ std::string format_status_json(const NetworkStatus& status) {
                   {"primary_clients", totals.primary_client_count},
                   {"free_slots", totals.free_slot_count},
                   {"load_mean", get_mean_load(totals)}};
-  return Json{{"serving_replicas", status.serving_replica_count},
-              {"replicas", replicas},
-              {"pool", totals.is_serving ? pool : Json()},
-              {"admission", describe_admission(totals)},
-              {"call_failure_rate", compute_failure_rate(totals.telemetry)},
-              {"client_reports", describe_telemetry(totals.telemetry)},
-              {"recovery", describe_recovery(totals.recovery_advice)}}
+  return Json{
+      {"serving_replicas", status.serving_replica_count},
+      {"replicas", replicas},
+      {"pool", totals.is_serving ? pool : Json()},
+      {"admission", describe_admission(totals)},
+      {"call_failure_rate", compute_failure_rate(totals.telemetry)},
+      {"witness_coverage", has_answer(status) ? Json(totals.witnesses.get_coverage()) : Json()},
+      {"witnesses", has_answer(status) ? describe_witnesses(totals.witnesses) : Json()},
+      {"client_reports", describe_telemetry(totals.telemetry)},
+      {"recovery", describe_recovery(totals.recovery_advice)}}
       .dump();
 }
 
@@ -181,6 +217,7 @@ std::string format_status_text(const NetworkStatus& status) {
     text += report.needs_files ? ", needs the newest key file and network.toml\n" : "\n";
   }
   const directory::ReplicaStatus& totals = status.totals;
+  text += has_answer(status) ? format_witness_text(totals.witnesses) : "";
   if (!totals.is_serving) {
     return text + "Pool:      unknown\nAdmission: unavailable" +
            format_recovery_text(totals.recovery_advice);

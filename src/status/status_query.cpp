@@ -53,6 +53,11 @@ NetworkStatus summarize_reports(std::vector<ReplicaReport> reports) {
                       -std::popcount(advice.unreachable_replicas), status.supernode_count,
                       status.revision);
   });
+  // A replica that is cut off from the witnesses, or has just started, has heard from fewer.
+  totals.witnesses =
+      std::ranges::max(statuses, {}, [](const auto& status) {
+        return std::tuple(status.is_serving, status.witnesses.coverage_ppm, status.revision);
+      }).witnesses;
   totals.admission_rate = 0;
   totals.telemetry = {};
   for (const directory::ReplicaStatus& status : statuses) {

@@ -256,3 +256,67 @@ tests:
               description: >-
                 Waiting does not help. If that cannot be repaired, make sure that unreachable
                 replicas are stopped, and run `C` in a running replica's directory. L.
+  - name: no quorum for three hours, and the replicas answer
+    interval: 1m
+    input_series:
+      - series: 'cedarline_directory_witness_coverage'
+        values: 1x200
+      - series: 'cedarline_directory_witness_lease_seconds'
+        values: 12600x10 12540-60x190
+    promql_expr_test: &lease_ends_after_150m
+      - expr: count(ALERTS{alertstate="firing", alertname=~"Witness.*"})
+        eval_time: 159m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing", alertname=~"Witness.*"})
+        eval_time: 168m
+        exp_samples:
+          - {labels: '{alertname="WitnessLeaseEnding"}', value: 1}
+  - name: every replica is down for three hours
+    interval: 1m
+    input_series:
+      - series: 'cedarline_directory_witness_coverage'
+        values: 1x10 stale
+      - series: 'cedarline_directory_witness_lease_seconds'
+        values: 12600x10 stale
+    promql_expr_test: *lease_ends_after_150m
+  - name: a roster loses most of its members
+    interval: 1m
+    input_series:
+      - series: 'cedarline_directory_serving'
+        values: 1x30
+      - series: 'cedarline_directory_supernodes'
+        values: 50x30
+      - series: 'cedarline_directory_candidates'
+        values: 50x30
+      - series: 'cedarline_directory_witness_coverage'
+        values: 1x9 0x20
+      - series: 'cedarline_directory_witness_lease_seconds'
+        values: 12600x9 0x20
+      - series: 'cedarline_directory_blocked_takeover_share'
+        values: 0x9 1x20
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 14m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 21m
+        exp_samples:
+          - {labels: '{alertname="TakeoversBlocked"}', value: 1}
+          - {labels: '{alertname="WitnessCoverageLow"}', value: 1}
+  - name: a pool that is too small for witnesses
+    interval: 1m
+    input_series:
+      - series: 'cedarline_directory_serving'
+        values: 1x30
+      - series: 'cedarline_directory_supernodes'
+        values: 4x30
+      - series: 'cedarline_directory_candidates'
+        values: 0x30
+      - series: 'cedarline_directory_witness_coverage'
+        values: 0x30
+      - series: 'cedarline_directory_witness_lease_seconds'
+        values: 0x30
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples: []

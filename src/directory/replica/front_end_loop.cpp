@@ -85,9 +85,11 @@ FrontEndLoop::FrontEndLoop(DirectoryCore& core, std::uint32_t index, const Repli
                 "SO_ATTACH_REUSEPORT_CBPF was refused, so permits share the queues of sign-ins");
   }
   transport_.set_receiver([&](TimePoint now, const runtime::ReceivedDatagram& datagram) {
-    // A voter that has lost its quorum still counts as up to date.
-    if (is_up_to_date && service.history_fence->get_serving_version() &&
-        !redirector_.has_recovery_advice_for(now, datagram.bytes)) {
+    // A voter that has lost its quorum still counts as up to date. Witnesses' reports show the
+    // lease that is left during an outage.
+    if (has_type(datagram.bytes, DatagramType::witness_report) ||
+        (is_up_to_date && service.history_fence->get_serving_version() &&
+         !redirector_.has_recovery_advice_for(now, datagram.bytes))) {
       serve_datagram(now, datagram);
     } else {
       redirector_.handle_datagram(now, datagram.source, datagram.bytes);

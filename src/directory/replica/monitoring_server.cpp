@@ -57,6 +57,24 @@ void add_load_metrics(MetricList& list, const ReplicaStatus& status) {
   list.add_gauge("backlog_seconds", "Time until the last retry slot.", status.backlog_ms / 1e3);
 }
 
+void add_witness_metrics(MetricList& list, const ServiceReport& report) {
+  const WitnessStatus& status = report.status.witnesses;
+  list.add_gauge("witness_coverage", "The share of users whose calls go on without the directory.",
+                 status.get_coverage());
+  list.add_gauge("witness_lease_seconds", "For how long they do, at least.",
+                 status.lease_remaining_s);
+  list.add_gauge("blocked_takeover_share",
+                 "The share of users whose takeovers wait for absent witnesses.",
+                 status.get_blocked_share());
+  list.add_gauge("blocked_takeover_seconds", "For how long they may wait, at most.",
+                 status.blocked_remaining_s);
+  list.add_gauge("rosters", "Live rosters of witnesses.", status.roster_count);
+  list.add_gauge("open_fences", "Replaced logins that too few witnesses have acknowledged yet.",
+                 status.fence_count);
+  list.add_counter("fence_refusals", "Sign-ins that were refused until witnesses acknowledge.",
+                   report.statistics.fence_refusal_count);
+}
+
 void add_replication_metrics(MetricList& list, const ReplicaState& state,
                              const ReplicaHealth& health) {
   const recovery::ClusterView view = state.get_view();
@@ -119,6 +137,7 @@ std::string format_metrics(const ReplicaState& state, const ServiceState& servic
   add_replication_metrics(list, state, assess_health(state, service));
   add_integrity_metrics(list, state.integrity_counters);
   add_load_metrics(list, report.status);
+  add_witness_metrics(list, report);
   add_request_metrics(list, report.statistics);
   return list.format_text() + format_telemetry_metrics(report);
 }

@@ -65,6 +65,7 @@ void Redirector::refresh_view(TimePoint now) {
              .network_id = view.network_id,
              .network_serial = keys->network_serial,
              .is_network_file_damaged = keys->is_network_file_damaged};
+  status_.witnesses = service_.report.load().status.witnesses;
   targets_.clear();
   for (const std::uint32_t index : recovery::list_active_voters(view)) {
     if (index != view.own_index && !view.statuses[index]->is_fenced() &&

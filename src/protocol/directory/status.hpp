@@ -49,6 +49,8 @@ struct WitnessStatus {
   /// The unfinished ones.
   std::uint32_t fence_count = 0;
 
+  double get_coverage() const { return static_cast<double>(coverage_ppm) / whole_ppm; }
+  double get_blocked_share() const { return static_cast<double>(blocked_ppm) / whole_ppm; }
   bool operator==(const WitnessStatus&) const = default;
 };
 
