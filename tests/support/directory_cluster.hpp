@@ -47,6 +47,7 @@ class DirectoryCluster final : private Node {
     bool is_isolated = false;
     Duration last_tick{};
     std::uint64_t boot_count = 0;
+    std::optional<directory::proto::RosterRecord> roster_record;
   };
 
   explicit DirectoryCluster(TestNetwork& network, std::uint32_t replica_count = 3,
@@ -77,7 +78,8 @@ class DirectoryCluster final : private Node {
                                    .replica_count = static_cast<std::uint32_t>(replicas.size()),
                                    .keys = keys,
                                    .boot_clock_id = replica.boot_count,
-                                   .history_fence = replica.history_fence},
+                                   .history_fence = replica.history_fence,
+                                   .roster_record = replica.roster_record},
         directory::DirectoryEnvironment{replica.host, random, suite, replica, replica.store});
     replica.host.node = replica.directory.get();
   }

@@ -46,6 +46,10 @@ void Directory::set_keys(DirectoryKeys keys) {
   components_->core.authority.set_keys(std::move(keys));
 }
 
+std::optional<proto::RosterRecord> Directory::take_roster_record() {
+  return components_->core.rosters.take_record();
+}
+
 DirectoryStatistics Directory::get_statistics() const {
   return components_->front_end.get_statistics() + components_->core.proposer.get_statistics();
 }

@@ -49,6 +49,9 @@ class Directory final : public Node {
   /// Requires the same root secret.
   void set_keys(DirectoryKeys keys);
 
+  /// Returns DirectoryConfig::roster_record for the next start, if it has changed.
+  std::optional<proto::RosterRecord> take_roster_record();
+
   DirectoryStatistics get_statistics() const;
   ReplicaStatus get_status(TimePoint now) const;
 

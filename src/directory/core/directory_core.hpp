@@ -28,7 +28,7 @@ struct DirectoryCore {
         admission(authority, state),
         proposer(now, config, proposer_id, state, log),
         notifier(suite, authority, state, replica_index, proposer_id),
-        rosters(now, suite, authority, state, proposer, proposer_id),
+        rosters(now, suite, authority, state, proposer, proposer_id, config.roster_record),
         guess_limiter(proposer_id) {
     notifier.repeat_stored_takeovers(now, state.take_takeovers());
     admission.set_tier_capacity(config.sign_in_capacity);

@@ -92,7 +92,7 @@ proto::Directive RosterMonitor::build_directive(std::size_t member_index,
   proto::Directive directive;
   directive.set_nonce(nonce);
   directive.set_history_number(roster_.history_number());
-  directive.set_roster_position(roster_.position());
+  directive.set_roster_position(get_roster_id(roster_).position);
   directive.set_first_user(roster_.range().first_user());
   directive.set_last_user(roster_.range().last_user());
   directive.set_member_index(static_cast<std::uint32_t>(member_index));
@@ -199,8 +199,7 @@ TimePoint RosterMonitor::poll_timeout() const {
 
 std::optional<crypto::PublicKey> RosterMonitor::find_reporter_key(
     const proto::WitnessReport& report) const {
-  if (report.history_number() != roster_.history_number() ||
-      report.member_index() >= members_.size() || report.nonce() <= first_nonce_ ||
+  if (report.member_index() >= members_.size() || report.nonce() <= first_nonce_ ||
       report.nonce() > last_nonce_) {
     return std::nullopt;
   }

@@ -45,7 +45,8 @@ std::uint32_t to_parts_per_million(double share) {
 }  // namespace
 
 RosterService::RosterService(TimePoint now, const crypto::Suite& suite, const Authority& authority,
-                             const ReplicatedState& state, Proposer& proposer, std::uint64_t seed)
+                             const ReplicatedState& state, Proposer& proposer, std::uint64_t seed,
+                             std::optional<proto::RosterRecord> record)
     : suite_(suite),
       authority_(authority),
       state_(state),
@@ -54,6 +55,7 @@ RosterService::RosterService(TimePoint now, const crypto::Suite& suite, const Au
       publisher_(suite, authority),
       nonce_key_(SeededRandom(~seed).draw_bytes<sizeof(crypto::ShortKey)>()),
       timeout_(now),
+      adoption_(table_, std::move(record)),
       maintenance_time_(now) {
   update_monitors(now);
   for (const UserId user : table_.get_fences() | std::views::keys) {
@@ -89,6 +91,7 @@ void RosterService::update_monitors(TimePoint now) {
     if (table_.get_rosters().contains(entry.first)) {
       return false;
     }
+    is_record_outdated_ = true;
     // It may have been the last roster that a fence waited for.
     const UserRange range = get_range(entry.second.get_roster());
     for (auto fence = table_.get_fences().lower_bound(range.first);
@@ -102,6 +105,7 @@ void RosterService::update_monitors(TimePoint now) {
     const std::uint64_t first_nonce =
         crypto::compute_short_tag(nonce_key_, input.write(position).get_view()) >> 1;
     const auto [entry, is_new] = monitors_.try_emplace(position, now, table_, roster, first_nonce);
+    is_record_outdated_ |= is_new;
     if (!is_new) {
       entry->second.update_roster(now, table_);
     }
@@ -136,22 +140,32 @@ bool RosterService::try_handle_datagram(TimePoint now, const Endpoint& source, B
     return false;
   }
   std::unique_lock lock(mutex_);
-  auto monitor = monitors_.find(report->roster_position());
-  const auto key =
-      monitor == monitors_.end() ? std::nullopt : monitor->second.find_reporter_key(*report);
+  RosterMonitor* monitor = find_monitor(*report);
+  const auto key = monitor == nullptr ? std::nullopt : monitor->find_reporter_key(*report);
   lock.unlock();
   if (!key || !is_witness_report_signed(suite_, *key, datagram)) {
     return true;
   }
   lock.lock();
-  if (monitor = monitors_.find(report->roster_position()); monitor != monitors_.end()) {
-    for (const UserId user : monitor->second.handle_report(now, *report)) {
+  if (monitor = find_monitor(*report); monitor != nullptr) {
+    for (const UserId user : monitor->handle_report(now, *report)) {
       fence_checks_.emplace(now, user);
       lower_timeout(now);
     }
-    lower_timeout(monitor->second.poll_timeout());
+    lower_timeout(monitor->poll_timeout());
   }
   return true;
+}
+
+RosterMonitor* RosterService::find_monitor(const proto::WitnessReport& report) {
+  const witness::RosterId id{report.history_number(), report.roster_position()};
+  const auto has_id = [&](const auto& entry) {
+    return get_roster_id(entry.second.get_roster()) == id;
+  };
+  const auto match = id.history == table_.get_history_number()
+                         ? monitors_.find(id.position)
+                         : std::ranges::find_if(monitors_, has_id);
+  return match != monitors_.end() && has_id(*match) ? &match->second : nullptr;
 }
 
 void RosterService::handle_timeout(TimePoint now, Transport& transport, bool is_serving) {
@@ -208,7 +222,7 @@ RosterService::FenceProgress RosterService::get_progress(UserId user, const Fenc
 std::optional<Duration> RosterService::find_blocked_time(TimePoint now, UserId user,
                                                          bool is_first_login) const {
   if (table_.get_last_roster_position() == 0) {
-    return std::nullopt;
+    return adoption_.is_history_wait_missing() ? std::optional(maintenance_interval) : std::nullopt;
   }
   const std::scoped_lock lock(mutex_);
   return find_wait_before(now, user, is_first_login ? 0 : UINT64_MAX);
@@ -292,6 +306,9 @@ void RosterService::maintain_rosters(TimePoint now) {
       !std::ranges::equal(monitors_, table_.get_rosters(), has_position)) {
     return;
   }
+  for (proto::RosterCommand& command : adoption_.list_commands()) {
+    propose_command(now, std::move(command));
+  }
   if (!table_.get_unsettled_ranges().empty() &&
       state_.get_lease_timers().get_history_wait(now) == 0s) {
     proto::RosterCommand command;
@@ -299,13 +316,14 @@ void RosterService::maintain_rosters(TimePoint now) {
     propose_command(now, std::move(command));
   }
   for (auto& [position, monitor] : monitors_) {
-    if (auto command = table_.is_current(monitor.get_roster()) ? find_roster_command(now, monitor)
-                                                               : find_handover_command(monitor)) {
+    if (auto command = table_.is_current(monitor.get_roster())
+                           ? find_roster_command(now, monitor)
+                           : find_handover_command(table_, monitor)) {
       command->set_position(position);
       propose_command(now, *std::move(command));
     }
   }
-  if (state_.get_replica_rank(0) == 0) {
+  if (state_.get_replica_rank(0) == 0 && !adoption_.is_history_wait_missing()) {
     if (auto command = planner_.plan_change(now, state_, monitors_)) {
       propose_command(now, *std::move(command));
     }
@@ -355,28 +373,6 @@ bool RosterService::announce_succession(TimePoint now, const RosterMonitor& succ
                 predecessor.count_members(&MemberState::has_successor) >= succession_quorum;
   }
   return is_known;
-}
-
-std::optional<proto::RosterCommand> RosterService::find_handover_command(
-    const RosterMonitor& monitor) const {
-  const std::size_t voucher_count = monitor.count_members([](const MemberState& member) {
-    return member.attests_last && member.had_lease_at_retirement;
-  });
-  const bool is_last = monitor.count_members(&MemberState::attests_last) >= witness::fence_quorum &&
-                       voucher_count >= witness::voucher_quorum;
-  proto::RosterCommand command;
-  if (is_last && table_.list_predecessors(monitor.get_roster()).empty()) {
-    command.set_end_last_roster(true);
-  } else if (!is_last &&
-             monitor.count_members(&MemberState::has_retired) >= witness::fence_quorum &&
-             monitor.count_members([](const MemberState& member) {
-               return member.has_retired && !member.attests_last;
-             }) > witness::faulty_members_max) {
-    command.set_end_roster(true);
-  } else {
-    return std::nullopt;
-  }
-  return command;
 }
 
 std::vector<proto::RosterCommand> RosterService::build_wait_overrides() const {
@@ -429,6 +425,14 @@ void RosterService::update_status(TimePoint now) {
 WitnessStatus RosterService::get_status() const {
   const std::scoped_lock lock(mutex_);
   return status_;
+}
+
+std::optional<proto::RosterRecord> RosterService::take_record() {
+  const auto state_lock = state_.lock_for_reading();
+  const std::scoped_lock lock(mutex_);
+  auto record = is_record_outdated_ ? build_roster_record(table_) : std::nullopt;
+  is_record_outdated_ &= !record;
+  return record;
 }
 
 void RosterService::lower_timeout(TimePoint time) { timeout_ = std::min(timeout_.load(), time); }

@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "directory/core/proposer.hpp"
+#include "directory/core/roster_handover.hpp"
 #include "directory/core/roster_planner.hpp"
 #include "directory/core/roster_publisher.hpp"
 
@@ -21,9 +22,10 @@ struct FenceStatus {
 /// lock precedes its own.
 class RosterService {
  public:
-  /// `seed` is secret.
+  /// `seed` is secret. `record` is the last that take_record has returned on this machine.
   RosterService(TimePoint now, const crypto::Suite& suite, const Authority& authority,
-                const ReplicatedState& state, Proposer& proposer, std::uint64_t seed);
+                const ReplicatedState& state, Proposer& proposer, std::uint64_t seed,
+                std::optional<proto::RosterRecord> record);
 
   /// On the thread that applies the log. Returns whether poll_timeout has become earlier.
   bool handle_entry(TimePoint now, const RosterEvents& events);
@@ -44,6 +46,8 @@ class RosterService {
 
   std::uint64_t get_roster_digest() const { return publisher_.get_digest(); }
   WitnessStatus get_status() const;
+  /// Returns the live rosters if they have changed since the last call.
+  std::optional<proto::RosterRecord> take_record();
 
  private:
   /// What the rosters that a fence covers have answered.
@@ -53,6 +57,8 @@ class RosterService {
     std::vector<UserId> parties;
   };
 
+  /// Returns null if the report's roster is not live.
+  RosterMonitor* find_monitor(const proto::WitnessReport& report);
   void update_monitors(TimePoint now);
   void update_fence(TimePoint now, UserId user);
   /// The caller of these holds both locks.
@@ -63,7 +69,6 @@ class RosterService {
   void propose_fence_ends(TimePoint now);
   void maintain_rosters(TimePoint now);
   std::optional<proto::RosterCommand> find_roster_command(TimePoint now, RosterMonitor& monitor);
-  std::optional<proto::RosterCommand> find_handover_command(const RosterMonitor& monitor) const;
   /// Returns whether the predecessors know of `successor`, and tells them otherwise.
   bool announce_succession(TimePoint now, const RosterMonitor& successor);
   void propose_command(TimePoint now, proto::RosterCommand command);
@@ -83,6 +88,8 @@ class RosterService {
   mutable std::mutex mutex_;
   RosterMonitors monitors_;
   RosterPlanner planner_;
+  RecordAdoption adoption_;
+  bool is_record_outdated_ = true;
   RateLimiter page_limiter_;
   /// When to check whether each user's fence has finished, and to propose its end.
   absl::btree_set<std::pair<TimePoint, UserId>> fence_checks_;

@@ -20,15 +20,16 @@ Message parse_record(ByteView value) {
   return *std::move(record);
 }
 
-bool is_well_formed(const proto::RosterCreation& creation) {
+template <typename Roster>
+bool is_well_formed(const Roster& roster) {
   std::set<std::string_view> keys;
-  for (const proto::RosterMember& member : creation.members()) {
+  for (const proto::RosterMember& member : roster.members()) {
     if (member.key().size() != sizeof(crypto::PublicKey) || !keys.insert(member.key()).second) {
       return false;
     }
   }
   return keys.size() == witness::roster_size &&
-         creation.range().first_user() <= creation.range().last_user();
+         roster.range().first_user() <= roster.range().last_user();
 }
 
 }  // namespace
@@ -155,15 +156,63 @@ bool RosterTable::apply_command(const proto::RosterCommand& command) {
     }
     return is_ended;
   }
-  if (command.has_end_history_wait()) {
-    const bool is_waiting = !unsettled_ranges_.empty();
-    if (is_waiting) {
-      settle_range({});
-    }
-    return is_waiting;
+  if (command.has_end_history_wait() && !unsettled_ranges_.empty()) {
+    settle_range({});
+    return true;
+  }
+  if (command.has_start_history_wait() && summary_.last_roster_position() == 0) {
+    add_position();
+    update_unsettled_ranges();
+    return true;
+  }
+  if (command.has_adopt_rosters() && is_news(command.adopt_rosters())) {
+    adopt_rosters(command.adopt_rosters());
+    return true;
   }
   const auto match = rosters_.find(command.position());
   return match != rosters_.end() && apply_roster_command(match->second, command);
+}
+
+std::uint64_t RosterTable::add_position() {
+  summary_.set_last_roster_position(journal_.add_roster());
+  store_record(summary_number, summary_);
+  return summary_.last_roster_position();
+}
+
+bool RosterTable::is_news(const proto::RosterAdoption& adoption) const {
+  const auto is_valid = [this](const proto::LiveRoster& roster) {
+    return roster.history_number() < history_number_ && is_well_formed(roster);
+  };
+  if (adoption.rosters().empty() || !std::ranges::all_of(adoption.rosters(), is_valid)) {
+    return false;
+  }
+  const proto::LiveRoster& latest = *adoption.rosters().rbegin();
+  return subtract_ranges(get_range(latest), unsettled_ranges_).empty() &&
+         std::ranges::none_of(rosters_, [&](const auto& entry) {
+           return have_overlap(get_range(entry.second), get_range(latest)) &&
+                  get_roster_id(entry.second) >= get_roster_id(latest);
+         });
+}
+
+// An earlier roster of the range that the adoption lacks had ended when the record was written.
+void RosterTable::adopt_rosters(const proto::RosterAdoption& adoption) {
+  std::map<witness::RosterId, proto::LiveRoster> missing_rosters;
+  for (const proto::LiveRoster& roster : adoption.rosters()) {
+    missing_rosters[get_roster_id(roster)] = roster;
+  }
+  std::vector<std::uint64_t> ended_positions;
+  for (const auto& [position, roster] : rosters_) {
+    if (missing_rosters.erase(get_roster_id(roster)) == 0 &&
+        have_overlap(get_range(roster), get_range(*adoption.rosters().rbegin()))) {
+      ended_positions.push_back(position);
+    }
+  }
+  std::ranges::for_each(ended_positions, std::bind_front(&RosterTable::erase_roster, this));
+  for (auto& [id, roster] : missing_rosters) {
+    roster.set_original_position(id.position);
+    roster.set_position(add_position());
+    store_record(roster.position(), rosters_[roster.position()] = roster);
+  }
 }
 
 bool RosterTable::create_roster(const proto::RosterCreation& creation) {
@@ -175,9 +224,7 @@ bool RosterTable::create_roster(const proto::RosterCreation& creation) {
     summary_.set_settled_history_number(history_number_);
     *summary_.add_settled_ranges() = encode_range({});
   }
-  const std::uint64_t position = journal_.add_roster();
-  summary_.set_last_roster_position(position);
-  store_record(summary_number, summary_);
+  const std::uint64_t position = add_position();
   proto::LiveRoster& roster = rosters_[position];
   roster.set_history_number(history_number_);
   roster.set_position(position);

@@ -72,8 +72,12 @@ class RosterTable {
   const std::vector<UserRange>& get_unsettled_ranges() const { return unsettled_ranges_; }
   bool is_settled(const UserRange& range) const;
   bool is_settled(UserId user) const { return is_settled(UserRange{user, user}); }
+  /// Returns whether the adoption is of an unsettled range, and later than that range's rosters.
+  bool is_news(const proto::RosterAdoption& adoption) const;
 
  private:
+  std::uint64_t add_position();
+  void adopt_rosters(const proto::RosterAdoption& adoption);
   bool create_roster(const proto::RosterCreation& creation);
   bool apply_roster_command(proto::LiveRoster& roster, const proto::RosterCommand& command);
   void renew_lease(proto::LiveRoster& roster, std::uint64_t proposal_id);

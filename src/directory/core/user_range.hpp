@@ -24,6 +24,11 @@ inline proto::UserRange encode_range(const UserRange& range) {
 
 inline UserRange get_range(const proto::LiveRoster& roster) { return decode_range(roster.range()); }
 
+inline witness::RosterId get_roster_id(const proto::LiveRoster& roster) {
+  return {roster.history_number(),
+          roster.original_position() != 0 ? roster.original_position() : roster.position()};
+}
+
 inline bool have_overlap(const UserRange& left, const UserRange& right) {
   return left.first <= right.last && right.first <= left.last;
 }

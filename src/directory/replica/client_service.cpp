@@ -8,6 +8,7 @@
 #include "directory/replica/front_end_loop.hpp"
 #include "directory/replica/history_ledger.hpp"
 #include "directory/replica/retired_key_filter.hpp"
+#include "directory/replica/roster_record.hpp"
 #include "directory/supervisor/batch_router.hpp"
 #include "directory/supervisor/event_log.hpp"
 #include "directory/supervisor/log_follower.hpp"
@@ -39,7 +40,9 @@ class ClientService final : private ReplicatedLog, private LogFollower::Sink {
                .front_end_count = initial_config_.thread_count,
                .contact_table_size_max = std::size_t{initial_config_.contact_table_mib} << 20,
                .boot_clock_id = runtime::read_boot_clock_id(),
-               .history_fence = service.history_fence},
+               .history_fence = service.history_fence,
+               .roster_record =
+                   read_roster_record(initial_config_.runtime_directory, state.network_id)},
               crypto::get_sodium_suite(), crypto::SecureRandom()(), *this, store),
         report_timer_(loop_, [this](TimePoint now) { exchange_state(now); }) {
     const QueueLayout layout = prepare_receive_queues(initial_config_);
@@ -60,6 +63,7 @@ class ClientService final : private ReplicatedLog, private LogFollower::Sink {
     threads.push_back(start_thread(&StoreChecker::request_digests_periodically, &checker_));
     threads.push_back(start_thread(&ClientService::load_contact_table, this));
     threads.push_back(start_thread(&ClientService::sync_store_periodically, this));
+    threads.push_back(start_thread(&ClientService::record_rosters_periodically, this));
     for (FrontEndLoop& front_end : front_ends_) {
       threads.push_back(start_thread(&FrontEndLoop::run_until_stopped, &front_end));
     }
@@ -91,6 +95,19 @@ class ClientService final : private ReplicatedLog, private LogFollower::Sink {
     while (runtime::sleep_unless_stopped(stop_token, checkpoint_interval)) {
       const recovery::StorePosition position = store_.sync_position();
       state_.store_status.modify([&](auto& status) { *status.mutable_position() = position; });
+    }
+  }
+
+  void record_rosters_periodically(const std::stop_token& stop_token) {
+    while (runtime::sleep_unless_stopped(stop_token, checkpoint_interval)) {
+      try {
+        if (auto record = core_.rosters.take_record()) {
+          write_roster_record(initial_config_.runtime_directory, state_.network_id,
+                              *std::move(record));
+        }
+      } catch (const std::system_error& error) {
+        log_failure("roster_record_failed", error.what());
+      }
     }
   }
 

@@ -7,6 +7,7 @@
 #include "base/random.hpp"
 #include "base/result.hpp"
 #include "directory/core/epoch_floor.hpp"
+#include "directory/core/roster_table.hpp"
 #include "directory/recovery/configuration.hpp"
 #include "directory/recovery/history.hpp"
 #include "directory/recovery/lag_detector.hpp"
@@ -242,6 +243,9 @@ void restore_backup(const fs::path& config_file, const fs::path& backup_director
       replica_count, static_cast<std::uint32_t>(hash_integers(position.generation_id(), revision)),
       own_generation && own_generation->is_origin() ? own_version : 0);
   const std::uint32_t epoch_floor = staged.history.number;
+  const bool has_had_rosters = RosterTable(*store, epoch_floor).get_last_roster_position() != 0 ||
+                               read_roster_record(config.runtime_directory, network_id);
+  record_witness_leases(config.runtime_directory, network_id, epoch_floor, options.witness_leases);
   store->set_generation(position);
   store.reset();
   data_directory.archive_contents();
@@ -262,6 +266,7 @@ void restore_backup(const fs::path& config_file, const fs::path& backup_director
     write_signed_history(config.runtime_directory, staged.history.signed_form);
   }
   describe_restore(revision, staged, output);
+  describe_history_wait(has_had_rosters, options.witness_leases, output);
 }
 
 void force_recovery(const fs::path& config_file, RecoveryOptions options, std::ostream& output) {
@@ -274,6 +279,9 @@ void force_recovery(const fs::path& config_file, RecoveryOptions options, std::o
   check_override(view, request);
   const std::uint32_t replica_count = recovery::count_started_replicas(view);
   describe_risk(view, replica_count, output);
+  const std::uint64_t network_id = load_network_id(config.key_directory);
+  describe_history_wait(read_roster_record(config.runtime_directory, network_id).has_value(),
+                        options.witness_leases, output);
   output.flush();
   if (!options.is_confirmed) {
     throw InputError("nothing was changed: pass --accept-data-loss to proceed");
@@ -288,6 +296,8 @@ void force_recovery(const fs::path& config_file, RecoveryOptions options, std::o
         signed_count, view.get_replica_count()));
   }
   const overlay::History history = signer.draw_history(previous_version, replica_count);
+  record_witness_leases(config.runtime_directory, network_id, history.number,
+                        options.witness_leases);
   request.set_history_number(history.number);
   request.set_signed_history(std::string(as_string_view(history.signed_form)));
   request.set_replica_count(replica_count);

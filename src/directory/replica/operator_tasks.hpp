@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "directory/replica/history_signer.hpp"
+#include "directory/replica/roster_record.hpp"
 
 namespace cedarline::directory {
 
@@ -16,6 +17,7 @@ struct RestoreOptions {
   /// With one peer address, the restore replaces a directory of more replicas.
   bool is_single_replica_confirmed = false;
   HistoryOptions history;
+  WitnessLeases witness_leases{};
 };
 
 /// Fills the data_dir of a stopped replica from a backup, and writes the result to `output`.
@@ -27,6 +29,7 @@ struct RecoveryOptions {
   std::vector<std::uint32_t> excluded_replicas;
   bool is_confirmed = false;
   HistoryOptions history;
+  WitnessLeases witness_leases{};
 };
 
 /// Writes to `output` what a recovery without the excluded replicas may lose. If it is confirmed,

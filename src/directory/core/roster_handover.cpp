@@ -1,0 +1,89 @@
+#include "directory/core/roster_handover.hpp"
+
+#include <ranges>
+
+namespace cedarline::directory {
+namespace {
+
+/// About 25 kB of the log in each second.
+constexpr std::size_t adoptions_per_call_max = 16;
+
+}  // namespace
+
+std::optional<proto::RosterCommand> find_handover_command(const RosterTable& table,
+                                                          const RosterMonitor& monitor) {
+  const std::size_t retired_count = monitor.count_members(&MemberState::has_retired);
+  const std::size_t attesting_count = monitor.count_members(&MemberState::attests_last);
+  const std::size_t voucher_count = monitor.count_members([](const MemberState& member) {
+    return member.attests_last && member.had_lease_at_retirement;
+  });
+  proto::RosterCommand command;
+  if (attesting_count >= witness::fence_quorum && voucher_count >= witness::voucher_quorum) {
+    command.set_end_last_roster(true);
+    return table.list_predecessors(monitor.get_roster()).empty() ? std::optional(command)
+                                                                 : std::nullopt;
+  }
+  // It stays while the proof may yet come from other members.
+  if (retired_count >= witness::fence_quorum &&
+      retired_count - attesting_count > witness::faulty_members_max) {
+    command.set_end_roster(true);
+    return command;
+  }
+  return std::nullopt;
+}
+
+std::optional<proto::RosterRecord> build_roster_record(const RosterTable& table) {
+  if (table.get_last_roster_position() == 0 || !table.get_unsettled_ranges().empty()) {
+    return std::nullopt;
+  }
+  proto::RosterRecord record;
+  record.set_history_number(table.get_history_number());
+  for (const proto::LiveRoster& roster : table.get_rosters() | std::views::values) {
+    *record.add_rosters() = roster;
+  }
+  return record;
+}
+
+RecordAdoption::RecordAdoption(const RosterTable& table, std::optional<proto::RosterRecord> record)
+    : table_(table) {
+  if (!record || record->history_number() >= table.get_history_number()) {
+    return;
+  }
+  has_earlier_record_ = true;
+  are_leases_over_ = record->waived_history_number() == table.get_history_number();
+  const auto& rosters = record->rosters();
+  for (auto latest = rosters.begin(); latest != rosters.end(); ++latest) {
+    const auto overlaps = [&](const proto::LiveRoster& other) {
+      return have_overlap(get_range(other), get_range(*latest));
+    };
+    if (std::none_of(latest + 1, rosters.end(), overlaps)) {
+      proto::RosterAdoption& adoption = adoptions_.emplace_back();
+      std::copy_if(rosters.begin(), latest + 1,
+                   google::protobuf::RepeatedFieldBackInserter(adoption.mutable_rosters()),
+                   overlaps);
+    }
+  }
+}
+
+bool RecordAdoption::is_history_wait_missing() const {
+  return has_earlier_record_ && !are_leases_over_ && table_.get_last_roster_position() == 0;
+}
+
+std::vector<proto::RosterCommand> RecordAdoption::list_commands() {
+  std::vector<proto::RosterCommand> commands;
+  if (are_leases_over_) {
+    if (!table_.get_unsettled_ranges().empty()) {
+      commands.emplace_back().set_end_history_wait(true);
+    }
+  } else if (is_history_wait_missing()) {
+    commands.emplace_back().set_start_history_wait(true);
+  } else {
+    std::erase_if(adoptions_, [this](const auto& adoption) { return !table_.is_news(adoption); });
+    for (const auto& adoption : adoptions_ | std::views::take(adoptions_per_call_max)) {
+      *commands.emplace_back().mutable_adopt_rosters() = adoption;
+    }
+  }
+  return commands;
+}
+
+}  // namespace cedarline::directory
