@@ -127,6 +127,18 @@ void add_history_options(CLI::App& command, directory::HistoryOptions& options) 
       ->excludes("--signing-key", "--epoch-floor");
 }
 
+void add_witness_leases_option(CLI::App& command, directory::WitnessLeases& leases) {
+  command
+      .add_option_function<std::string>(
+          "--witness-leases",
+          [&leases](const std::string& value) {
+            leases = value == "none" ? directory::WitnessLeases::none
+                                     : directory::WitnessLeases::possible;
+          },
+          "Whether witnesses may hold leases; by default, the data and the replicas decide")
+      ->check(CLI::IsMember({"none", "possible"}));
+}
+
 void add_sign_history_command(CLI::App& app) {
   CLI::App& command = add_command(app, "sign-history");
   const auto config = add_config_option(command);
@@ -168,6 +180,7 @@ void add_restore_command(CLI::App& app) {
   command.add_flag("--single-replica", options->is_single_replica_confirmed,
                    "With one peer address: abandon the data of the directory's other replicas");
   add_history_options(command, options->history);
+  add_witness_leases_option(command, options->witness_leases);
   command.callback([=] { directory::restore_backup(*config, *input, *options, std::cout); });
 }
 
@@ -180,6 +193,7 @@ void add_recover_command(CLI::App& app) {
   command.add_flag("--accept-data-loss", options->is_confirmed,
                    "Without it, only say what may be lost");
   add_history_options(command, options->history);
+  add_witness_leases_option(command, options->witness_leases);
   command.callback([=] { directory::force_recovery(*config, *options, std::cout); });
 }
 
