@@ -31,8 +31,7 @@ RosterGossip::RosterGossip(overlay::Context& context, RosterCache& cache,
 
 void RosterGossip::handle_message(TimePoint now, const link::Message& message) {
   const auto request = wire::parse_message<GossipRequest>(message.payload);
-  const auto response =
-      request && message.request ? build_response(message, *request) : std::nullopt;
+  const auto response = request && message.request ? build_response(*request) : std::nullopt;
   if (!response) {
     ++context_.drops.malformed;
   } else if (response_limiter_.try_consume(now, response_rate, message.source.address.ip,
@@ -41,8 +40,7 @@ void RosterGossip::handle_message(TimePoint now, const link::Message& message) {
   }
 }
 
-std::optional<Bytes> RosterGossip::build_response(const link::Message& message,
-                                                  const GossipRequest& request) {
+std::optional<Bytes> RosterGossip::build_response(const GossipRequest& request) {
   if (request.has_roster_query()) {
     const auto reply = cache_.get_rosters().answer_query(as_byte_view(request.roster_query()));
     return reply ? std::optional(to_bytes(reply->get_view())) : std::nullopt;
@@ -62,11 +60,6 @@ std::optional<Bytes> RosterGossip::build_response(const link::Message& message,
   witness::proto::Summary summary;
   summary.set_roster_digest(cache_.get_rosters().get_digest());
   summary.set_change_digest(cache_.compute_change_digest());
-  if (message.source.protocol == Protocol::udp) {
-    wire::Writer address;
-    witness::write_tagged_address(address, message.source.address);
-    summary.set_observed_address(std::string(as_string_view(address.get_view())));
-  }
   return wire::serialize_message(summary);
 }
 
@@ -97,13 +90,6 @@ void RosterGossip::handle_summary(const Address& partner, TimePoint now, ByteVie
   if (!summary) {
     ++context_.drops.malformed;
     return;
-  }
-  wire::Reader address_reader(as_byte_view(summary->observed_address()));
-  if (const auto address = witness::read_tagged_address(address_reader)) {
-    if (observations_[0].partner != partner) {
-      observations_[1] = observations_[0];
-    }
-    observations_[0] = {partner, *address};
   }
   if (summary->roster_digest() != 0 &&
       summary->roster_digest() != cache_.get_rosters().get_digest()) {
@@ -142,13 +128,6 @@ void RosterGossip::announce_change(TimePoint now, const witness::AddressChange& 
   if (const auto partner = sample_partner_(now)) {
     send_request(now, *partner, request, [](TimePoint /*now*/, ByteView /*response*/) {});
   }
-}
-
-std::optional<Address> RosterGossip::get_observed_address() const {
-  const auto& [later, earlier] = observations_;
-  return later.address == earlier.address && later.address != Address{}
-             ? std::optional(later.address)
-             : std::nullopt;
 }
 
 void RosterGossip::handle_directory_digest(TimePoint now, std::uint64_t digest,

@@ -18,8 +18,6 @@ class RosterGossip final : private link::Handler {
   /// Starts an exchange unless one has started within `interval`.
   void exchange_summaries(TimePoint now, Duration interval);
   void announce_change(TimePoint now, const witness::AddressChange& change);
-  /// Returns this peer's address, if the last two partners have agreed on it.
-  std::optional<Address> get_observed_address() const;
 
   /// Schedules a fetch from the directory, if `digest` differs from the cache's.
   void handle_directory_digest(TimePoint now, std::uint64_t digest, std::uint32_t supernode_count);
@@ -36,14 +34,8 @@ class RosterGossip final : private link::Handler {
     int attempt_count = 0;
   };
 
-  struct Observation {
-    Address partner;
-    Address address;
-  };
-
   void handle_message(TimePoint now, const link::Message& message) override;
-  std::optional<Bytes> build_response(const link::Message& message,
-                                      const witness::proto::GossipRequest& request);
+  std::optional<Bytes> build_response(const witness::proto::GossipRequest& request);
   void send_request(TimePoint now, const Address& partner,
                     const witness::proto::GossipRequest& request,
                     std::function<void(TimePoint, ByteView)> handle_response);
@@ -55,8 +47,6 @@ class RosterGossip final : private link::Handler {
   PartnerSampler sample_partner_;
   link::Port port_;
   TimePoint exchange_time_ = TimePoint::min();
-  /// Of two distinct partners, the later one first.
-  std::array<Observation, 2> observations_{};
   std::optional<DirectoryFetch> fetch_;
   /// A fetch has ended with this digest, which is not fetched again before `refetch_time_`.
   std::uint64_t fetched_digest_ = 0;

@@ -37,7 +37,6 @@ void WitnessHost::handle_datagram(TimePoint now, const Endpoint& source, ByteVie
 }
 
 void WitnessHost::handle_sample(TimePoint now, const overlay::PoolSample& sample) {
-  listed_address_ = sample.observed_address;
   directory_digest_ = sample.roster_digest;
   witness_.handle_directory_contact(now);
   if (gatherer_) {
@@ -55,34 +54,33 @@ void WitnessHost::handle_tick(TimePoint now, const Standing& standing) {
   } else {
     gatherer_.emplace(context_, cache_, gossip_);
   }
-  const bool is_empty = cache_.get_rosters().get_digest() == 0;
-  const bool has_none_published = standing.has_directory && directory_digest_ == 0;
-  // A supernode's role reports are frequent enough to tell it of the first roster.
-  if (standing.is_serving && !(is_empty && has_none_published)) {
-    gossip_.exchange_summaries(now, is_empty ? urgent_gossip_interval : supernode_gossip_interval);
-  } else if (!standing.is_serving && (is_usable || witness_.is_member())) {
-    gossip_.exchange_summaries(
-        now, witness_.is_member() ? supernode_gossip_interval : candidate_gossip_interval);
+  if (is_usable || witness_.is_member()) {
+    exchange_summaries(now, standing.is_serving);
   }
   gossip_.query_directory(now);
   if (witness_.is_member()) {
-    announce_address(now, standing);
+    announce_address(now, standing.address);
   }
   cache_.store_changes();
 }
 
-void WitnessHost::announce_address(TimePoint now, const Standing& standing) {
+void WitnessHost::exchange_summaries(TimePoint now, bool is_serving) {
+  const bool is_empty = cache_.get_rosters().get_digest() == 0;
+  // A supernode hears of the first roster within seconds, from the directory or from an inquiry.
+  if (is_serving && is_empty && directory_digest_ == 0) {
+    return;
+  }
+  const Duration interval = is_serving ? supernode_gossip_interval : candidate_gossip_interval;
+  gossip_.exchange_summaries(
+      now, is_empty && directory_digest_.value_or(0) != 0 ? urgent_gossip_interval : interval);
+}
+
+void WitnessHost::announce_address(TimePoint now, const Address& address) {
   const crypto::SigningKeyPair& keys = witness_.get_keys();
   const witness::MemberId id = witness::compute_member_id(context_.suite, keys.public_key);
   const auto member = cache_.find_member(id);
   if (!member) {
     return;
-  }
-  // The directory's answer may be minutes old, so the partners' comes first.
-  Address address = context_.config.advertised_address;
-  if (address == Address{}) {
-    address = gossip_.get_observed_address().value_or(standing.has_directory ? listed_address_
-                                                                             : Address{});
   }
   const witness::AddressChange* change = cache_.find_change(id);
   if (address != Address{} && address != cache_.get_address(*member) &&

@@ -13,8 +13,8 @@ class WitnessHost {
   struct Standing {
     bool is_reachable = false;
     bool is_serving = false;
-    /// The directory has answered the last role report.
-    bool has_directory = false;
+    /// Where other peers reach this one, or 0 if that is not known.
+    Address address;
   };
 
   WitnessHost(TimePoint now, overlay::Context& context,
@@ -32,7 +32,8 @@ class WitnessHost {
   const std::optional<crypto::PublicKey>& get_offered_key() const { return offered_key_; }
 
  private:
-  void announce_address(TimePoint now, const Standing& standing);
+  void exchange_summaries(TimePoint now, bool is_serving);
+  void announce_address(TimePoint now, const Address& address);
 
   overlay::Context& context_;
   witness::Witness witness_;
@@ -42,8 +43,7 @@ class WitnessHost {
   std::optional<EvidenceGatherer> gatherer_;
   std::optional<crypto::PublicKey> offered_key_;
   /// From the directory's last answer.
-  Address listed_address_;
-  std::uint64_t directory_digest_ = 0;
+  std::optional<std::uint64_t> directory_digest_;
   TimePoint announcement_time_ = TimePoint::min();
   int announcement_count_ = 0;
 };
