@@ -13,7 +13,7 @@ namespace cedarline::witness {
 
 class WitnessState {
  public:
-  /// Beyond these, the earliest membership is forgotten.
+  /// Beyond these, the next addition forgets the earliest membership.
   static constexpr std::size_t active_memberships_max = 16;
   static constexpr std::size_t ended_memberships_max = 64;
 

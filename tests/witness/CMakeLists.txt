@@ -1,0 +1,1 @@
+cedarline_add_test(witness_test cedarline_witness)
