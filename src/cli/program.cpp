@@ -9,7 +9,10 @@
 #include <cstdlib>
 #include <exception>
 
+#include <fmt/format.h>
+
 #include "base/check.hpp"
+#include "base/result.hpp"
 #include "cli/command_table.hpp"
 
 namespace cedarline::cli {
@@ -40,6 +43,10 @@ int run_command_line(int argument_count, char** arguments, const CommandAdder& a
   } catch (const CLI::RuntimeError& error) {
     return error.get_exit_code();
   } catch (const CLI::ParseError& error) {
+    if (app.get_subcommands().empty() && argument_count > 1 && arguments[1][0] != '-') {
+      throw InputError(
+          fmt::format("unknown command {:?}: `cedarline --help` lists the commands", arguments[1]));
+    }
     return app.exit(error) == 0 ? 0 : bad_input_status;
   }
   return 0;

@@ -8,6 +8,7 @@
 #include "console/consoles.hpp"
 #include "console/json_protocol.hpp"
 #include "console/output.hpp"
+#include "runtime/clock.hpp"
 
 namespace cedarline::console {
 namespace {
@@ -48,6 +49,10 @@ void run_json_console(ClientOptions options, LineReader& input) {
   const absl::Cleanup destroy_semaphore = [&] { sem_destroy(&free_slots); };
 
   options.on_event = [](const Event& event) { print_line(format_json_event(event)); };
+  options.on_warning = [](const std::string& message) {
+    print_warning(message);
+    print_line(format_json_warning(runtime::read_boot_clock().time_since_epoch(), message));
+  };
   SignInTracker sign_ins(input);
   Client client(std::move(options));
   while (const std::optional<std::string> line = input.read_line()) {
@@ -60,7 +65,7 @@ void run_json_console(ClientOptions options, LineReader& input) {
       syntax_error = request.command.error();
       // The line may not be JSON.
       if (line->find(R"("sign_in")") == std::string::npos) {
-        print_line(format_json_error(request.id, *syntax_error));
+        print_line(format_json_error(request.id, *syntax_error, request.call_id));
         continue;
       }
       request.command = make_invalid_sign_in();

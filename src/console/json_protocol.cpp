@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
+#include "base/ids.hpp"
 #include "base/retry_after.hpp"
 #include "config/json_object.hpp"
 #include "console/command_syntax.hpp"
@@ -115,12 +116,21 @@ Result<Command> parse_command(InputJson& request) {
   });
 }
 
-Result<Command> parse_line(std::string_view line, bool has_id) {
+std::optional<CallId> find_dialled_call_id(const InputJson& request) {
+  if (request.value("command", InputJson()) != "call") {
+    return std::nullopt;
+  }
+  const InputJson call_id = request.value("call_id", InputJson());
+  return CallId{call_id.is_number_unsigned() ? call_id.get<std::uint64_t>() : 0};
+}
+
+Result<Command> parse_line(std::string_view line, bool has_id, std::optional<CallId>& call_id) {
   if (line.size() > line_size_max) {
     return make_error(ErrorCode::limit_exceeded,
                       fmt::format("the line exceeds the limit of {} bytes", line_size_max));
   }
   return config::parse_json_object(line).and_then([&](InputJson request) -> Result<Command> {
+    call_id = find_dialled_call_id(request);
     if (!has_id) {
       return make_argument_error("the request needs an \"id\" that is a number or a string");
     }
@@ -144,7 +154,7 @@ OutputJson describe_status(const Status& status) {
   return {{"user", status.user},
           {"signed_in", status.is_signed_in},
           {"callable", status.is_callable},
-          {"epoch", status.epoch},
+          {"epoch", to_underlying(status.epoch)},
           {"presence", to_string(status.presence)},
           {"role", to_string(status.role)},
           {"address", status.local_address},
@@ -167,9 +177,9 @@ OutputJson describe_status(const Status& status) {
 OutputJson describe_result(CommandKind kind, const Reply& reply) {
   switch (kind) {
     case CommandKind::sign_in:
-      return {{"epoch", reply.epoch}};
+      return {{"epoch", to_underlying(reply.epoch)}};
     case CommandKind::call:
-      return {{"call_id", reply.call_id}};
+      return {{"call_id", to_underlying(reply.call_id)}};
     case CommandKind::get_profile:
       return {{"display_name", reply.display_name}};
     case CommandKind::get_status:
@@ -192,20 +202,22 @@ OutputJson describe_result(CommandKind kind, const Reply& reply) {
 OutputJson describe_event(const Event& event) {
   switch (event.kind) {
     case EventKind::signed_in:
-      return {{"user", event.user}, {"epoch", event.epoch}};
+      return {{"user", event.user}, {"epoch", to_underlying(event.epoch)}};
     case EventKind::sign_in_refused: {
       OutputJson fields = describe_error(event.error);
       fields["user"] = event.user;
       return fields;
     }
     case EventKind::superseded:
-      return {{"epoch", event.epoch}};
+      return {{"epoch", to_underlying(event.epoch)}};
     case EventKind::ringing:
-      return {{"call_id", event.call_id}, {"user", event.user}, {"epoch", event.epoch}};
+      return {{"call_id", to_underlying(event.call_id)},
+              {"user", event.user},
+              {"epoch", to_underlying(event.epoch)}};
     case EventKind::call_connected:
-      return {{"call_id", event.call_id}, {"user", event.user}};
+      return {{"call_id", to_underlying(event.call_id)}, {"user", event.user}};
     case EventKind::call_ended:
-      return {{"call_id", event.call_id}, {"reason", to_string(event.reason)}};
+      return {{"call_id", to_underlying(event.call_id)}, {"reason", to_string(event.reason)}};
     case EventKind::presence_changed:
       return {{"user", event.user}, {"presence", to_string(event.presence)}};
     case EventKind::role_changed:
@@ -228,20 +240,24 @@ std::string format_reply_line(const std::string& id, bool is_ok, const OutputJso
 JsonRequest parse_json_request(std::string_view line) {
   IdScanner scanner;
   InputJson::sax_parse(line, &scanner);
-  return {scanner.id.value_or("null"), parse_line(line, scanner.id.has_value())};
+  JsonRequest request{.id = scanner.id.value_or("null")};
+  request.command = parse_line(line, scanner.id.has_value(), request.call_id);
+  return request;
 }
 
-std::string format_json_error(const std::string& id, const Error& error) {
-  return format_reply_line(id, false, describe_error(error));
+std::string format_json_error(const std::string& id, const Error& error,
+                              std::optional<CallId> call_id) {
+  OutputJson fields = describe_error(error);
+  if (call_id) {
+    fields["call_id"] = to_underlying(*call_id);
+  }
+  return format_reply_line(id, false, fields);
 }
 
 std::string format_json_reply(const std::string& id, CommandKind kind, const Reply& reply) {
   if (reply.error) {
-    OutputJson fields = describe_error(*reply.error);
-    if (kind == CommandKind::call) {
-      fields["call_id"] = reply.call_id;
-    }
-    return format_reply_line(id, false, fields);
+    return format_json_error(
+        id, *reply.error, kind == CommandKind::call ? std::optional(reply.call_id) : std::nullopt);
   }
   return format_reply_line(id, true, describe_result(kind, reply));
 }
@@ -249,6 +265,10 @@ std::string format_json_reply(const std::string& id, CommandKind kind, const Rep
 std::string format_json_event(const Event& event) {
   return format_line({{"event", to_string(event.kind)}, {"time_ns", event.time.count()}},
                      describe_event(event));
+}
+
+std::string format_json_warning(std::chrono::nanoseconds time, const std::string& message) {
+  return format_line({{"event", "warning"}, {"time_ns", time.count()}}, {{"message", message}});
 }
 
 }  // namespace cedarline::console

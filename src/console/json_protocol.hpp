@@ -11,12 +11,16 @@ struct JsonRequest {
   /// The request's id as JSON text; "null" if it has none.
   std::string id = "null";
   Result<Command> command;
+  /// Of a `call`, even a malformed one. It is 0 if the request has no valid one.
+  std::optional<CallId> call_id;
 };
 
 JsonRequest parse_json_request(std::string_view line);
 
-std::string format_json_error(const std::string& id, const Error& error);
+std::string format_json_error(const std::string& id, const Error& error,
+                              std::optional<CallId> call_id = std::nullopt);
 std::string format_json_reply(const std::string& id, CommandKind kind, const Reply& reply);
 std::string format_json_event(const Event& event);
+std::string format_json_warning(std::chrono::nanoseconds time, const std::string& message);
 
 }  // namespace cedarline::console

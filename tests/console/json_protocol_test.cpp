@@ -31,6 +31,16 @@ TEST(JsonProtocol, ParsesArguments) {
             CallId{7});
 }
 
+TEST(JsonProtocol, EveryRefusalOfACallRepeatsItsCallId) {
+  const JsonRequest request =
+      parse_json_request(R"({"id":1,"command":"call","user":5,"call_id":7})");
+  EXPECT_THAT(format_json_error(request.id, request.command.error(), request.call_id),
+              ::testing::HasSubstr(R"("call_id":7)"));
+  EXPECT_THAT(format_json_reply("1", CommandKind::call,
+                                {.error = request.command.error(), .call_id = CallId{UINT64_MAX}}),
+              ::testing::HasSubstr(R"("call_id":18446744073709551615)"));
+}
+
 TEST(JsonProtocol, SignInTakesAnOptionalPresence) {
   const std::string start = R"({"id":1,"command":"sign_in","user":"a","password":"b")";
   EXPECT_EQ(parse_json_request(start + "}").command.value().initial_presence, std::nullopt);

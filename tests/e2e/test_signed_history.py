@@ -227,7 +227,9 @@ def test_fenced_data_is_kept_by_a_backup_and_a_later_history(cluster: Cluster) -
     mistaken.start_process()
     for replica in cluster.replicas:
         replica.wait_for_state("fenced")
-    backup = create_backup(cluster)
+    backup = cluster.directory / "fenced"
+    result = run_cedarline("backup", "--config", mistaken.config_file, "--out", backup)
+    assert result.returncode == 0 and "is fenced" in result.stderr
     kill_replicas(cluster.replicas)
     result = run_cedarline(*make_restore_command(mistaken, backup), "--replace",
                            "--history", history)
