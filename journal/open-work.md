@@ -9,7 +9,7 @@ What the known issues do not show: what was not run, what got worse, and what mu
 | [Certified stores](certified-stores.md) | Built. A wrongly applied entry is still found only by a comparison. The seeded schedules do not run its rules. etcd 3.5 was only mocked. e01d251 has a test of a hung page that has never run | **3 minutes**, no find. It needs a full one |
 | [Signed history](signed-history.md) | Built | 16 minutes: six finds, all fixed |
 | Safe side, lasting notices | Built. Its models were written with or after the code. A snapshot can still get a false `superseded` | 30 minutes: no loss and no stale ring |
-| Access by key | Keys and the stored choice are built. **Open:** [M13](bug-M13.md), whose attempt (d47b6ea) missed two bounds; a relay-only caller's address; [three new leaks](bug-unconfirmed-choice-leaks-presence.md) | 13 minutes |
+| Access by key | Keys and the stored choice are built. **Open:** [M13](bug-M13.md), whose attempt (d47b6ea) missed two bounds; a relay-only caller's address | 13 minutes |
 | [Supernode standing](supernode-standing.md) | Audits replace certificates. The security rows are only narrowed. The eviction rule has no model. Uptime is only in each replica's memory, but witnesses need it stored | 16 minutes: six finds, one fixed |
 | [Low rate](low-rate.md), [unknown presence](unknown-presence.md) | Built. Slow ends can still drop a call after a pool loss: `split-group-presence` does with seed 2 | About 30 minutes each |
 
@@ -28,10 +28,9 @@ No second tester has tried the fixes that the testers made.
 
 ## Small finds without a test
 
-- A wrong `--advertise` prints no cause. `cedarline bogus` does not name the unknown command.
-- `call` with a `user` that is no string returns no `call_id`, and the id 2^64 - 1 comes back as -1. The first call after all supernodes die has the cause `timeout`.
+- A wrong `--advertise` prints no cause.
+- The first call after all supernodes die has the cause `timeout`.
 - A client stays at a presence server that reports unconfirmed groups, although it has other attachments.
-- A sound device's failure is a warning, not an event. `backup` of a fenced replica does not warn that its data is stale.
 
 ## Runs
 

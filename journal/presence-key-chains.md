@@ -20,6 +20,10 @@ The owner's reply first held one key, which the next record overtook in `LaterLi
 The grant's version was first stored without the restore offset, which withheld a lost history's key from current contacts.
 
 **Cost, not measured.** A presence waits up to 2 s after a second revocation. Watchers of a user who alternates additions and removals ask the owner.
-If the grant that exhausts a chain (one in 32) loses its reply, the new contact sees `offline` until the owner reaches the directory.
+If the grant that exhausts a chain (one in 32) loses its reply, no proof matches. The owner then gives the user whom it tried to add a
+[local key](bug-unconfirmed-choice-leaks-presence.md#outcome) (`NewContactSeesPresenceAlthoughItsGrantExhaustedTheKeyChain`).
+
+**A lost salt.** `NewDeviceSeesAContactWhoseSaltARestoreHasLost` once cut the owner off from the directory, and was expected to fail. Its network has no call routers, so
+nobody in it can ask an owner. `NewDeviceSeesACutOffContactWhoseSaltARestoreHasLost` is that case with whole peers, and passed without a change.
 
 A late copy of a list read could also [replace the presence salt](bug-late-list-read-replaces-presence-key.md).
