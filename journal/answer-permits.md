@@ -42,3 +42,37 @@ costs no round trip and no request, and is the option to try before permits come
 reason: `LeavesARelayWhoseQueueGrowsAndLosesNoFrame` and `SignalsAreNotPacedDuringTheMoveToTcp`. That was not traced.
 A review swept the permit's round trip. `GrowingQueuePhaseTest` is the expected failure: from 50 to 180 ms, an end is still on the relay after 2 s, but no frame is lost.
 The move to TCP passed at every delay from 20 to 300 ms in that later build.
+
+## The caller's clock, as built
+
+Witnesses take two round trips, so the option above became necessary. `models/answers.pml` now has the caller's clock, and three more variants that fail.
+
+- The callee keeps a lower bound on the time since the dial on the caller's clock (`DialClock`): the latest age that the caller has stated, plus 98% of its own
+  time since. A pause only lowers it. Each permit is dated by that bound at its request. The bare timestamp of the first sketch was too old, since a caller sends one a second.
+- The answer carries that date plus the permit's lifetime. The caller connects, and plays audio, only if it arrives before then, or once the callee says that a fresh permit has
+  confirmed it. So `call_connected` at the caller is no longer premature.
+- The callee sends audio from the command on. The built-in voice and the harness's users do so; an application that waits for `call_connected` is heard no later than before.
+- The callee still asks for a fresh permit, and connects by it. Only if that takes over 0.7 s does it connect by the caller's acceptance.
+
+Three alternatives were rejected by reasoning:
+
+| Alternative | Why not |
+|---|---|
+| `call_connected` at the command, as in 0.2 | A replaced session would report it |
+| Early audio by the caller's clock, but `answer` succeeds only by a fresh permit | If no source answers, a call that has carried audio for 4.5 s must end. A missing answer should never end a call |
+| The directory sends the permit to the caller too | The caller's audio still starts after one and a half round trips |
+
+**What is weaker.** If both machines are paused together with all their clocks, and the user logs in elsewhere meanwhile, the caller hears the replaced session until
+the refusal arrives. If no source answers within 0.7 s, `answer` succeeds too (`PAUSED_CALLER`). With one machine paused, nothing is weaker.
+
+**Wrong guess.** I expected the date to cover every round trip up to 1 s. It needs the timestamp's transit, the permit's age and the answer's transit to fit into 2 s. The
+first permits are dated by the invite, which a stranger sends only after a lookup. At round trips of 800 ms the caller therefore refuses an answer that comes within about 1.5 s of the ring.
+A witness's permit lasts 15 s, so a distant callee asks for one at once.
+
+| `distant-calls` (720 to 880 ms), 2,000 clients, seeds 1 to 3 | Failed calls |
+|---|---|
+| A fresh permit | 77%, 74%, 80% |
+| The caller's clock | 62%, 62%, 66% |
+
+Two details cost a test each. Sending the confirmation as a new state added two datagrams to every call, so it is sent only if the caller may refuse the date. Repeating the
+caller's acceptance in every state, 3 bytes, pushed `VerySlowUplinkTest` over its 10 s.

@@ -25,6 +25,11 @@ constexpr Duration pool_silence_timeout = 7s;
 constexpr Duration first_answer_timeout_min = 1500ms;
 /// A later answer of the directory may only mean that this peer's own network has returned.
 constexpr Duration mass_failure_answer_timeout_min = 700ms;
+/// Without the directory, the peers that replace a failed pool search for each other this long.
+constexpr Duration pool_replacement_duration = 10s;
+/// A client notices a total loss no sooner. Older news of a supernode may precede its death.
+constexpr Duration total_loss_delay_min = 500ms;
+constexpr Duration contact_lifetime = 3s;
 constexpr std::uint32_t pool_silence_unanswered_count = 3;
 /// About 10 s of unanswered gossip. While the directory answers, a mass failure is the likelier
 /// cause, and the count is that of 20 s, after which its sample lists only survivors.
@@ -58,7 +63,7 @@ Supernode::Supernode(overlay::Context& context, overlay::DirectoryService& direc
       tunnel_(context),
       election_(context.config, context.random, context.state_store),
       reachability_(context),
-      gossip_(context,
+      gossip_(context, std::bind_front(&Supernode::handle_gossip_answer, this),
               [this](TimePoint now, const PoolObservation& observation) {
                 handle_observation(now, observation);
               }),
@@ -155,19 +160,42 @@ void Supernode::handle_message(TimePoint now, const link::Message& message) {
   }
   if (!body || !message.request || !message.session) {
     ++context_.drops.malformed;
-  } else if (service_) {
+    return;
+  }
+  if (!service_ && message.source.protocol == Protocol::udp &&
+      message.source.address != gossip_.get_own_address()) {
+    handle_contact(now);
+  }
+  if (service_) {
     reachability_.handle_inbound_request(message);
     service_->get_host().handle_request(now, message, *body);
   } else {
-    waiting_meter_.add_request(*message.request, body->attach());
-    fallback_.add_refused_request(now, message.session->user, *body,
-                                  message.source.address == gossip_.get_own_address());
-    attachment::AttachResponse refusal = build_refusal(context_.random, gossip_.get_view());
-    if (gossip_.get_view().count_live_entries() == 0) {
-      refusal.set_retry_after_ms(fallback_.scale_retry_after_ms(now, refusal.retry_after_ms()));
-    }
-    attachment_port_.send_response(now, *message.request, wire::serialize_message(refusal));
+    refuse_request(now, message, *body);
   }
+}
+
+void Supernode::refuse_request(TimePoint now, const link::Message& message,
+                               const attachment::ServerMessage& body) {
+  waiting_meter_.add_request(*message.request, body.attach());
+  fallback_.add_refused_request(now, message.session->user, body,
+                                message.source.address == gossip_.get_own_address());
+  PoolView view = gossip_.get_view();
+  if (body.attach().has_total_loss()) {
+    view.erase_entries(
+        [&](const PoolView::Entry& entry) { return entry.update_time < now - tick_interval; });
+    // This peer's own attachments may have failed too, which it would notice a second later.
+    if (now >= probe_time_ + tick_interval) {
+      probe_time_ = now;
+      for (const Address& address : attachments_.get_attachments()) {
+        attachments_.report_unresponsive(now, address);
+      }
+    }
+  }
+  attachment::AttachResponse refusal = build_refusal(context_.random, view);
+  if (gossip_.get_view().count_live_entries() == 0) {
+    refusal.set_retry_after_ms(fallback_.scale_retry_after_ms(now, refusal.retry_after_ms()));
+  }
+  attachment_port_.send_response(now, *message.request, wire::serialize_message(refusal));
 }
 
 void Supernode::handle_change(TimePoint now, overlay::Change change) {
@@ -187,6 +215,7 @@ void Supernode::handle_change(TimePoint now, overlay::Change change) {
     is_shutting_down_ = true;
     election_.get_uptime_tracker().finish_run(now);
   } else if (change == attachments_silent && !service_ && reachability_.is_reachable()) {
+    mass_failure_time_ = now;
     mass_failure_deadline_ = now + compute_timeout(context_, 2, mass_failure_answer_timeout_min);
   }
   // Roles change only in ticks, because a broadcast may come from a component of the service.
@@ -228,6 +257,7 @@ void Supernode::handle_tick(TimePoint now) {
     eviction_end_time_.reset();
   }
   fallback_.handle_tick(now, may_serve());
+  replace_sample(now);
   if (reachability_.is_reachable()) {
     election_.get_uptime_tracker().set_reachable_address(
         now, gossip_.get_own_address(),
@@ -253,10 +283,10 @@ void Supernode::handle_tick(TimePoint now) {
         now + (is_handing_over || is_short_of_uplink ? handover_tick_interval : tick_interval);
     return;
   }
-  const bool is_urgent =
-      (may_serve() || is_address_pending()) && !reachability_.is_unreachable() &&
-      (!reachability_.is_reachable() || gossip_.get_unanswered_count() > 0 ||
-       election_.get_deficit() > urgent_deficit || gossip_.get_view().count_live_entries() == 0);
+  const bool is_urgent = (may_serve() || is_address_pending()) && !reachability_.is_unreachable() &&
+                         (!reachability_.is_reachable() || gossip_.get_unanswered_count() > 0 ||
+                          is_replacing_pool(now) || election_.get_deficit() > urgent_deficit ||
+                          gossip_.get_view().count_live_entries() == 0);
   const Duration interval = is_urgent ? tick_interval : idle_tick_interval;
   tick_time_ = now + context_.random.draw_duration(interval * 3 / 4, interval * 5 / 4);
 }
@@ -297,7 +327,9 @@ std::vector<Address> Supernode::sample_reflectors() {
 
 void Supernode::update_candidacy(TimePoint now, Duration elapsed) {
   if (is_operator_run()) {
-    if (may_serve() && reporter_.is_directory_reachable()) {
+    if (may_serve() &&
+        (reporter_.is_directory_reachable() ||
+         (reporter_.is_directory_silent(now) && gossip_.get_own_address() != Address{}))) {
       start_serving(now);
     }
     return;
@@ -314,8 +346,14 @@ void Supernode::update_candidacy(TimePoint now, Duration elapsed) {
     observation_time_ = now;
     return;
   }
+  if (contact_time_ >= now - total_loss_delay_min) {
+    evaluate_mass_failure(now);
+  }
+  if (service_) {
+    return;
+  }
   exchange_gossip(now);
-  if (is_pool_empty(now) && reporter_.get_sample().supernodes.empty()) {
+  if (is_pool_empty(now) && (lacks_sample(now) || reporter_.get_sample().supernodes.empty())) {
     election_.cancel_backoff();  // It leaves the role to others, and none has taken it.
   }
   const double waiting_load = waiting_meter_.get_load(context_.config.supernode);
@@ -371,7 +409,7 @@ bool Supernode::evaluate_surplus(TimePoint now) {
 }
 
 bool Supernode::is_gossip_due(TimePoint now) const {
-  const bool is_urgent = gossip_.get_unanswered_count() > 0 ||
+  const bool is_urgent = gossip_.get_unanswered_count() > 0 || is_replacing_pool(now) ||
                          (election_.get_deficit() > urgent_deficit &&
                           (context_.uplink == nullptr || context_.uplink->is_idle()));
   return now + (is_urgent ? tick_interval : Duration{}) >= gossip_time_;
@@ -390,8 +428,9 @@ void Supernode::exchange_gossip(TimePoint now) {
     start_exchange({&*unconfirmed, 1});
   }
   const std::vector<Address> known = gossip_.sample_partner(now);
-  const std::vector<Address>& listed = reporter_.get_sample().supernodes;
-  if (known.empty() || gossip_.get_unanswered_count() > 0) {
+  const std::vector<Address> listed =
+      lacks_sample(now) ? attachments_.list_candidates() : reporter_.get_sample().supernodes;
+  if (known.empty() || gossip_.get_unanswered_count() > 0 || is_replacing_pool(now)) {
     start_exchange(known.empty() ? attachments_.sample_supernodes(1) : known);
     start_exchange(listed);
   } else {
@@ -483,6 +522,11 @@ void Supernode::handle_address_change(TimePoint now, const Address& address) {
 Reachability::Partners Supernode::list_dial_back_partners(TimePoint now) {
   const overlay::PoolSample& sample = reporter_.get_sample();
   Reachability::Partners partners{sample.supernodes, sample.partners};
+  if (reporter_.is_directory_silent(now)) {
+    partners = {gossip_.get_view().sample_addresses(context_.random, attachment::referrals_max),
+                attachments_.list_candidates()};
+    std::erase(partners.others, sample.observed_address);
+  }
   // The contact log lacks what a reachable peer sends, and what a run without a stored address
   // sent.
   if (reachability_.is_reachable() || now - start_time_ <= ContactLog::contact_lifetime) {
@@ -529,12 +573,75 @@ void Supernode::handle_sample(TimePoint now) {
   if (!is_operator_run() && reachability_.is_round_due(now)) {
     reachability_.start_round(now, list_dial_back_partners(now));
   }
+  evaluate_mass_failure(now);
+}
+
+void Supernode::evaluate_mass_failure(TimePoint now) {
   if (now < std::exchange(mass_failure_deadline_, TimePoint::min()) && !service_ && may_serve() &&
       reachability_.is_reachable() &&
-      election_.evaluate_mass_failure(now, reporter_.compute_supernodes_per_candidate(),
-                                      sample.candidate_count > 0)) {
+      election_.evaluate_mass_failure(
+          now, reporter_.compute_supernodes_per_candidate(mass_failure_time_),
+          reporter_.get_sample().candidate_count > 0)) {
     start_serving(now);
   }
+}
+
+void Supernode::handle_contact(TimePoint now) {
+  contact_time_ = now;
+  evaluate_mass_failure(now);
+}
+
+bool Supernode::lacks_sample(TimePoint now) const {
+  return reporter_.is_directory_silent(now) ||
+         (now < mass_failure_time_ + pool_replacement_duration &&
+          !reporter_.has_sample_since(mass_failure_time_));
+}
+
+bool Supernode::is_replacing_pool(TimePoint now) const {
+  return now < mass_failure_time_ + pool_replacement_duration && lacks_sample(now);
+}
+
+void Supernode::replace_sample(TimePoint now) {
+  const overlay::PoolSample& sample = reporter_.get_sample();
+  const bool is_silent = reporter_.is_directory_silent(now);
+  gossip_.set_directory_state(is_silent, {sample.supernode_count, sample.candidate_count});
+  if (!is_silent) {
+    return;
+  }
+  if (sample.observed_address == Address{}) {
+    adopt_address(now, election_.get_uptime_tracker().get_history().public_address);
+  }
+  if (is_replacing_pool(now)) {
+    gossip_.discard_entries_before(mass_failure_time_ - total_loss_delay_min);
+  }
+  if (!is_operator_run() && may_serve() && sample.observed_address != Address{} &&
+      reachability_.is_round_due(now)) {
+    reachability_.start_round(now, list_dial_back_partners(now));
+  }
+}
+
+void Supernode::adopt_address(TimePoint now, const Address& address) {
+  if (address != gossip_.get_own_address()) {
+    reporter_.set_observed_address(address);
+    handle_address_change(now, address);
+  }
+}
+
+void Supernode::handle_gossip_answer(TimePoint now, const GossipAnswer& answer) {
+  if (reporter_.is_directory_silent(now) && answer.observed_address != Address{}) {
+    if (reporter_.get_sample().supernode_count == 0) {
+      reporter_.set_counts(answer.counts.supernode_count, answer.counts.candidate_count);
+      if (service_) {
+        service_->get_host().set_supernode_count(answer.counts.supernode_count);
+      }
+    }
+    const auto address =
+        address_observer_.add_observation(answer.responder, answer.observed_address);
+    if (address && context_.config.advertised_address == Address{}) {
+      adopt_address(now, *address);
+    }
+  }
+  handle_contact(now);
 }
 
 void Supernode::handle_observation(TimePoint now, const PoolObservation& observation) {
@@ -660,13 +767,16 @@ bool Supernode::is_attachment_queue_long() const {
 bool Supernode::is_pool_empty(TimePoint now) const {
   const bool is_none_known =
       gossip_.get_view().count_live_entries() == 0 &&
-      (reporter_.get_sample().supernodes.empty() ||
+      ((reporter_.has_recent_sample(now) && reporter_.get_sample().supernodes.empty()) ||
        (attachments_.get_attachments().empty() &&
         now - observation_time_ >= compute_timeout(context_, 3, first_answer_timeout_min)));
   const bool is_silent = now - observation_time_ >= pool_silence_timeout &&
                          gossip_.get_unanswered_count() >= pool_silence_unanswered_count;
-  // Without a recent answer from the directory, this peer may be the one that is cut off.
-  return reporter_.has_recent_sample(now) && (is_none_known || is_silent);
+  // Without a recent answer from anyone, this peer may be the one that is cut off.
+  const bool is_connected =
+      reporter_.has_recent_sample(now) ||
+      (reporter_.is_directory_silent(now) && now <= contact_time_ + contact_lifetime);
+  return is_connected && (is_none_known || is_silent);
 }
 
 std::size_t Supernode::get_pool_size(TimePoint now) const {

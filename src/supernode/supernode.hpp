@@ -5,6 +5,7 @@
 #include "base/prefetch.hpp"
 #include "overlay/services.hpp"
 #include "overlay/supernode_services.hpp"
+#include "supernode/election/address_observer.hpp"
 #include "supernode/election/election.hpp"
 #include "supernode/election/reachability.hpp"
 #include "supernode/election/role_reporter.hpp"
@@ -51,7 +52,19 @@ class Supernode final : public overlay::Component, private link::Handler {
   /// Takes Channel::attachment_server in every role, so that a former supernode refers clients on.
   void handle_message(TimePoint now, const link::Message& message) override;
   void handle_reachability_datagram(TimePoint now, const Endpoint& source, ByteView bytes);
+  void refuse_request(TimePoint now, const link::Message& message,
+                      const attachment::ServerMessage& body);
   void handle_sample(TimePoint now);
+  void handle_gossip_answer(TimePoint now, const GossipAnswer& answer);
+  /// Another peer has been heard, so this peer's own network works.
+  void handle_contact(TimePoint now);
+  void evaluate_mass_failure(TimePoint now);
+  /// Takes from the stored state and from other peers what a role report would bring.
+  void replace_sample(TimePoint now);
+  void adopt_address(TimePoint now, const Address& address);
+  /// Returns whether the directory is silent, or has not answered since a recent mass failure.
+  bool lacks_sample(TimePoint now) const;
+  bool is_replacing_pool(TimePoint now) const;
   void handle_address_change(TimePoint now, const Address& address);
   Reachability::Partners list_dial_back_partners(TimePoint now);
   void handle_observation(TimePoint now, const PoolObservation& observation);
@@ -112,8 +125,14 @@ class Supernode final : public overlay::Component, private link::Handler {
   TimePoint gossip_time_ = TimePoint::min();
   /// When a supernode last answered, or the search for one began.
   TimePoint observation_time_;
-  /// A directory answer before this time shows that the silent attachments are dead.
+  /// When the attachments last fell silent. A contact before the deadline shows that they are dead.
+  TimePoint mass_failure_time_ = TimePoint::min();
   TimePoint mass_failure_deadline_ = TimePoint::min();
+  /// When another peer last answered the gossip, or asked to attach while this one did not serve.
+  TimePoint contact_time_ = TimePoint::min();
+  /// When a client's total loss last made this peer check its own attachments.
+  TimePoint probe_time_ = TimePoint::min();
+  AddressObserver address_observer_;
   TimePoint drain_deadline_ = no_deadline;
   TimePoint sufficient_uplink_time_;
   /// Set from the directory's last answer. It ends by itself, in case no other arrives.

@@ -221,7 +221,7 @@ TEST_F(FirewallTest, OnlyReachablePeerServesAgainWithin30SecondsAfterEachShortTe
   }
 }
 
-TEST_F(FirewallTest, ReachablePeerServesOnlyOnceTheDirectoryHasReportedItsAddress) {
+TEST_F(FirewallTest, ReachablePeerServesOnlyOnceItKnowsItsAddress) {
   config.supernode.capacity = 8;
   add_supernodes(12);
   Machine& reachable = *add_stable_peers(1).front();
@@ -230,6 +230,9 @@ TEST_F(FirewallTest, ReachablePeerServesOnlyOnceTheDirectoryHasReportedItsAddres
   ASSERT_TRUE(network.run_until([&] { return reachable.get_role() == Role::supernode; }, 2min));
   network.run_for(30s);
   is_cut_off = [&](const Address& address) { return address == reachable.host.address; };
+  reachable.peer.reset();
+  reachable.store.store_record(overlay::StateKey::uptime_history,
+                               encode_uptime_history({.runs = {8, {5h, true}}}));
   reachable.start_peer();
   add_firewalled_peers(40);  // Their requests for dial-backs prove that it is reachable.
   network.run_for(60s);

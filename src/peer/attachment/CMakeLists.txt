@@ -1,1 +1,1 @@
-cedarline_add_library(cedarline_attachment cedarline_attachment_protocol)
+cedarline_add_library(cedarline_attachment cedarline_attachment_protocol cedarline_witness_protocol)

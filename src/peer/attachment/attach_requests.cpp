@@ -78,6 +78,13 @@ void Attachments::fill_request(TimePoint now, const Attachment& entry,
     request.set_needs_referrals(true);
     next_referral_time_ = now + referral_interval;
   }
+  if (entry.is_healthy() && has_primary_ && now >= next_candidate_time_) {
+    request.set_needs_candidates(true);
+    next_candidate_time_ = now + (cache_.get_candidates().size() < SupernodeCache::candidates_max
+                                      ? 2 * attachment::primary_keepalive_interval
+                                      : referral_interval);
+  }
+  request.set_has_total_loss(is_silent_ && !entry.is_confirmed());
   if (!has_primary_) {
     const Duration waiting_time = now - std::exchange(waiting_report_time_, now);
     request.set_waiting_ms(std::min(waiting_time, attachment::waiting_time_max) / 1ms);
@@ -134,6 +141,7 @@ void Attachments::handle_result(TimePoint now, const Address& address, std::uint
   add_referrals(now, *response);
   directory_fallback_.handle_overlay_response(now, address);
   if (response->attachment_id() == 0) {
+    is_candidate_due_ |= is_silent_ && response->referrals().empty();
     handle_loss(now, *entry,
                 std::clamp<Duration>(response->retry_after_ms() * 1ms, retry_after_min,
                                      attachment::retry_after_max));
@@ -246,6 +254,9 @@ void Attachments::add_referrals(TimePoint now, const attachment::AttachResponse&
     referrals.push_back(wire::to_address(response.referrals(index)));
   }
   cache_.add_supernodes(now, referrals);
+  for (int index = std::min(response.candidates_size(), attachment::candidates_max); index-- > 0;) {
+    cache_.add_candidate(wire::to_address(response.candidates(index)));
+  }
 }
 
 TimePoint Attachments::get_next_keepalive_time(TimePoint now, const Attachment& entry) const {

@@ -32,6 +32,9 @@ class Attachments final : public overlay::Component,
   /// While every reachable supernode is full, the first is a standby too.
   const overlay::AddressList& get_attachments() const override { return published_; }
   std::vector<Address> sample_supernodes(std::size_t count) override;
+  std::vector<Address> list_candidates() const override {
+    return {cache_.get_candidates().begin(), cache_.get_candidates().end()};
+  }
   void report_unresponsive(TimePoint now, const Address& supernode) override;
   void report_missing_relay(TimePoint now) override;
   void report_own_service(TimePoint now, const Address& address) override;
@@ -99,6 +102,7 @@ class Attachments final : public overlay::Component,
   RateLimiter probe_limiter_;
   TimePoint ping_time_ = TimePoint::min();
   TimePoint next_referral_time_;
+  TimePoint next_candidate_time_ = TimePoint::min();
   /// Up to here, the client had a primary or has reported that it had none.
   TimePoint waiting_report_time_;
   overlay::NoticeRoute notice_route_;
@@ -111,6 +115,8 @@ class Attachments final : public overlay::Component,
   /// Requests that have become overdue since any supernode last answered.
   std::uint8_t silent_request_count_ = 0;
   bool is_silent_ = false;
+  /// The next attempt without a healthy attachment goes to a candidate.
+  bool is_candidate_due_ = false;
   /// Set while a lost primary has no replacement.
   TimePoint shortage_time_ = no_deadline;
   bool is_active_ = false;

@@ -21,6 +21,8 @@ constexpr Duration hint_update_delay = 150ms;
 /// Matters only if every supernode of the new hint fails too.
 constexpr Duration hint_update_interval = 3s;
 constexpr Duration failed_request_delay = 2s;
+/// While the attachments find the directory silent too. It spreads the updates at its return.
+constexpr Backoff outage_backoff{2 * failed_request_delay, 5min};
 constexpr Duration expedited_fetch_interval = 2s;
 /// The directory drops a dead supernode after 15 s, so one that it lists for longer is alive.
 constexpr Duration pool_unreachable_timeout = 20s;
@@ -44,8 +46,8 @@ DirectoryFallback::DirectoryFallback(overlay::Context& context,
 void DirectoryFallback::start_session(TimePoint now, std::span<const Address> supernodes) {
   ++session_count_;
   fetch_time_ = early_fetch_time_ = hint_update_time_ = no_deadline;
-  earliest_request_time_ = TimePoint::min();
-  fetch_count_ = 0;
+  earliest_request_time_ = hint_retry_time_ = TimePoint::min();
+  fetch_count_ = silent_update_count_ = 0;
   is_request_open_ = has_had_notice_holder_ = needs_validation_ = false;
   pool_silence_start_time_ = supernodes.empty() ? no_deadline : now;
   set_location_hint({}, supernodes);
@@ -152,8 +154,9 @@ void DirectoryFallback::update_requests(TimePoint now) {
   if (is_attached) {
     update_notice_holders(now, is_hint_stale);
   }
-  hint_update_time_ =
-      is_hint_stale ? std::min(hint_update_time_, now + hint_update_delay) : no_deadline;
+  hint_update_time_ = is_hint_stale ? std::min(hint_update_time_,
+                                               std::max(now + hint_update_delay, hint_retry_time_))
+                                    : no_deadline;
   if (now >= poll_timeout()) {
     send_request(now);
   }
@@ -190,11 +193,19 @@ void DirectoryFallback::send_request(TimePoint now) {
           needs_validation_ |= is_validation;
           earliest_request_time_ =
               now + std::max<Duration>(sample.error().retry_after, failed_request_delay);
+          if (attachments_.count_entries(&Attachment::is_directory_silent) ==
+                  attachments_.count_entries(&Attachment::is_confirmed) &&
+              is_hint_update) {
+            hint_retry_time_ =
+                now + outage_backoff.draw_delay(context_.random, silent_update_count_);
+            silent_update_count_ += silent_update_count_ < UINT8_MAX ? 1 : 0;
+          }
           replacement_deadline_ = TimePoint::min();  // The directory may be overloaded.
           pool_silence_start_time_ = no_deadline;    // The client's own network may be down.
           handle_result_(now, {});
           return;
         }
+        silent_update_count_ = 0;
         earliest_request_time_ = is_hint_update ? now + hint_update_interval : now;
         supernode_count_ = std::max(supernode_count_, sample->supernode_count);
         update_pool_silence(now, *sample);

@@ -63,6 +63,7 @@ class DirectoryFallback {
   TimePoint fetch_time_limit_ = no_deadline;
   TimePoint hint_update_time_ = no_deadline;
   TimePoint earliest_request_time_ = TimePoint::min();
+  TimePoint hint_retry_time_ = TimePoint::min();
   TimePoint request_time_ = TimePoint::min();
   /// Until then, the pool's size bounds the back-off. Only an attachment, of any session, sets it:
   /// the pool's size does not bound the number of clients that it has never served.
@@ -77,6 +78,8 @@ class DirectoryFallback {
   std::uint32_t peak_supernode_count_ = 0;
   std::uint32_t session_count_ = 0;
   std::uint8_t fetch_count_ = 0;
+  /// Hint updates in a row that failed while every attachment found the directory silent.
+  std::uint8_t silent_update_count_ = 0;
   /// Since the hint was set.
   std::uint8_t failure_count_ = 0;
   bool is_request_open_ = false;

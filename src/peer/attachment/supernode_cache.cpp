@@ -4,6 +4,7 @@
 
 #include "base/failure_domain.hpp"
 #include "protocol/attachment/protocol.hpp"
+#include "protocol/witness/roster.hpp"
 
 namespace cedarline::peer {
 namespace {
@@ -23,9 +24,40 @@ SupernodeCache::SupernodeCache(overlay::StateStore& store) : store_(store) {
   if (reader.read<std::uint8_t>() != format_version) {
     return;
   }
-  while (reader.get_remaining_size() >= wire::address_size && entries_.size() < entries_max) {
-    entries_.push_back({reader.read_address()});
+  // A zero address ends the supernodes.
+  for (Address address; (address = reader.read_address()) != Address{} && reader.is_valid();) {
+    if (entries_.size() < entries_max) {
+      entries_.push_back({address});
+    }
   }
+  while (reader.get_remaining_size() >= witness::tagged_address_size &&
+         candidates_.size() < candidates_max) {
+    const std::optional<Address> address = witness::read_tagged_address(reader);
+    if (!address) {
+      break;
+    }
+    candidates_.push_back(*address);
+  }
+}
+
+void SupernodeCache::add_candidate(const Address& address) {
+  if (const auto* known = std::ranges::find(candidates_, address); known != candidates_.end()) {
+    candidates_.erase(known);
+  } else {
+    is_modified_ = true;
+    candidates_.resize(std::min(candidates_.size(), candidates_max - 1));
+  }
+  candidates_.insert(candidates_.begin(), address);
+}
+
+std::optional<Address> SupernodeCache::select_candidate(std::span<const Address> held) {
+  auto* candidate = std::ranges::find_if(
+      candidates_, [&](const Address& address) { return !contains_address(held, address); });
+  if (candidate == candidates_.end()) {
+    return std::nullopt;
+  }
+  std::rotate(candidate, std::next(candidate), candidates_.end());
+  return candidates_.back();
 }
 
 SupernodeCache::Deferral SupernodeCache::get_deferral(const Address& address) const {
@@ -172,6 +204,12 @@ void SupernodeCache::store_if_due(TimePoint now,
     if (entry.address != first) {
       record.write(entry.address);
     }
+  }
+  if (!candidates_.empty()) {
+    record.write(Address{});
+  }
+  for (const Address& candidate : candidates_) {
+    witness::write_tagged_address(record, candidate);
   }
   is_modified_ = !store_.store_record(overlay::StateKey::supernode_cache, record.get_view());
   next_store_time_ = now + store_interval;

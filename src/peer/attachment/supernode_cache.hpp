@@ -12,11 +12,13 @@
 
 namespace cedarline::peer {
 
-/// The supernodes that a client has heard of, the most recently recommended first.
+/// The supernodes that a client has heard of, the most recently recommended first, and some
+/// candidates, which replace a pool that has failed.
 class SupernodeCache {
  public:
   /// After half of the pool dies, all entries are dead for one client in 65,000.
   static constexpr std::size_t entries_max = 16;
+  static constexpr std::size_t candidates_max = 8;
 
   explicit SupernodeCache(overlay::StateStore& store);
 
@@ -24,6 +26,12 @@ class SupernodeCache {
 
   /// Moves `addresses` to the front, in their order. An entry keeps its retry time.
   void add_supernodes(TimePoint now, std::span<const Address> addresses);
+
+  /// Displaces the oldest candidate.
+  void add_candidate(const Address& address);
+  std::span<const Address> get_candidates() const { return candidates_; }
+  /// Returns each candidate in turn, except those in `held`.
+  std::optional<Address> select_candidate(std::span<const Address> held);
 
   /// Keeps select_supernode from returning `address` before `retry_time`.
   void defer_supernode(const Address& address, TimePoint retry_time);
@@ -83,6 +91,8 @@ class SupernodeCache {
 
   overlay::StateStore& store_;
   absl::InlinedVector<Entry, entries_max> entries_;
+  /// The newest first.
+  absl::InlinedVector<Address, candidates_max> candidates_;
   /// At most one for each entry. An idle client has none.
   Lazy<std::vector<Deferral>> deferrals_;
   TimePoint next_store_time_ = TimePoint::min();

@@ -38,6 +38,7 @@ constexpr std::uint64_t estimate_client_count(std::uint32_t supernode_count,
 }
 
 inline constexpr int referrals_max = 6;
+inline constexpr int candidates_max = 4;
 /// Bounds the demand that one request can report.
 inline constexpr Duration waiting_time_max = 8s;
 inline constexpr Duration retry_after_max = 60s;

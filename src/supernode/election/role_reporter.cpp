@@ -57,8 +57,9 @@ std::size_t RoleReporter::count_listed_supernodes(TimePoint now) const {
   return has_reported() && now - sample_time_ <= listing_lifetime ? sample_.supernodes.size() : 0;
 }
 
-double RoleReporter::compute_supernodes_per_candidate() const {
-  const double supernode_count = previous_supernode_count_;
+double RoleReporter::compute_supernodes_per_candidate(TimePoint failure_time) const {
+  const double supernode_count =
+      has_sample_since(failure_time) ? previous_supernode_count_ : sample_.supernode_count;
   if (sample_.candidate_count > 0) {
     return supernode_count / sample_.candidate_count;
   }

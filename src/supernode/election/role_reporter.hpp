@@ -19,6 +19,12 @@ class RoleReporter {
   void send_report(TimePoint now, const overlay::RoleReport& report);
 
   const overlay::PoolSample& get_sample() const { return sample_; }
+  /// Both stand in for a part of the sample until the directory answers.
+  void set_observed_address(const Address& address) { sample_.observed_address = address; }
+  void set_counts(std::uint32_t supernode_count, std::uint32_t candidate_count) {
+    sample_.supernode_count = supernode_count;
+    sample_.candidate_count = candidate_count;
+  }
   /// Returns what the sample's `listings` answer.
   const std::vector<Address>& get_listing_queries() const { return listing_queries_; }
   /// Returns whether the last report was answered.
@@ -26,14 +32,15 @@ class RoleReporter {
   /// Returns whether a report has had no answer, not even a refusal, after three transmissions.
   bool is_directory_silent(TimePoint now) const;
   bool has_reported() const { return reported_role_.has_value(); }
+  bool has_sample_since(TimePoint time) const { return has_reported() && sample_time_ >= time; }
   bool has_recent_sample(TimePoint now) const;
   /// Returns how many supernodes the sample lists, or 0 once the directory would have dropped any
   /// that has died since.
   std::size_t count_listed_supernodes(TimePoint now) const;
   /// Without candidates, it counts the unproven peers, or returns 0 if the sample may omit some.
-  /// The supernodes are those of the sample before the last,
-  /// because drains and promotions change their count at once.
-  double compute_supernodes_per_candidate() const;
+  /// The supernodes are those from before `failure_time`, because drains and promotions change
+  /// their count at once.
+  double compute_supernodes_per_candidate(TimePoint failure_time) const;
 
  private:
   void handle_result(TimePoint now, Role role, Result<overlay::PoolSample> result);

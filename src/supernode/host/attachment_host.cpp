@@ -179,6 +179,12 @@ void AttachmentHost::handle_attach(TimePoint now, const link::Message& message,
       request.is_primary() != response.is_primary()) {
     add_referrals(context_.random, gossip_.get_view(), response);
   }
+  if (request.needs_candidates()) {
+    for (const Address& address :
+         gossip_.get_candidates().sample_addresses(context_.random, attachment::candidates_max)) {
+      response.add_candidates(address.to_integer());
+    }
+  }
   if (was_primary && response.is_primary() && !response.should_leave()) {
     response.set_rebalance_target(select_rebalance_target(now).value_or(Address{}).to_integer());
   }

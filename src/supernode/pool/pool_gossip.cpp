@@ -54,10 +54,17 @@ PoolLoad decode_load(const pool::Load& message) {
 
 }  // namespace
 
-PoolGossip::PoolGossip(overlay::Context& context, ObservationHandler handle_observation)
+PoolGossip::PoolGossip(overlay::Context& context, AnswerHandler handle_answer,
+                       ObservationHandler handle_observation)
     : context_(context),
       port_(context.links, link::Channel::pool_gossip, *this),
+      handle_answer_(std::move(handle_answer)),
       handle_observation_(std::move(handle_observation)) {}
+
+void PoolGossip::discard_entries_before(TimePoint time) {
+  update_time_min_ = time;
+  view_.erase_entries([&](const PoolView::Entry& entry) { return entry.update_time < time; });
+}
 
 void PoolGossip::set_own_load(const std::optional<PoolLoad>& load, double waiting_load) {
   own_load_ = load;
@@ -126,6 +133,7 @@ void PoolGossip::start_exchange(TimePoint now, const Address& partner, bool is_c
   }
   pool::Exchange request = own_load_ ? build_exchange(now) : pool::Exchange{};
   request.set_is_candidate(is_candidate);
+  request.set_is_directory_silent(is_directory_silent_);
   const Duration exchange_timeout = compute_timeout(context_, 5, 3s);
   port_.send_request(now, port_.connect(now, partner), link::Channel::pool_gossip,
                      wire::serialize_message(request), exchange_timeout,
@@ -146,6 +154,9 @@ void PoolGossip::handle_response(TimePoint now, const Address& partner,
   unanswered_count_ = 0;
   merge_entries(now, partner, *response);
   merge_sender(now, partner, *response);
+  handle_answer_(now, {partner,
+                       wire::to_address(response->observed_address()),
+                       {response->supernode_count(), response->candidate_count()}});
   if (response->has_load() && !filter_.is_evicted(partner)) {
     handle_observation_(
         now, {compute_mean_load(), from_permille(response->waiting_permille(), waiting_load_max),
@@ -172,6 +183,11 @@ void PoolGossip::handle_message(TimePoint now, const link::Message& message) {
   if (own_load_ && request->is_candidate()) {
     const Duration interval = now - std::exchange(candidate_request_time_, now).value_or(now);
     response.set_candidate_interval_us(std::min(interval, candidate_interval_max) / 1us);
+  }
+  if (request->is_directory_silent() && message.source.protocol == Protocol::udp) {
+    response.set_observed_address(message.source.address.to_integer());
+    response.set_supernode_count(counts_.supernode_count);
+    response.set_candidate_count(counts_.candidate_count);
   }
   port_.send_response(now, *message.request, wire::serialize_message(response));
 }
@@ -209,6 +225,8 @@ void PoolGossip::merge_request(TimePoint now, const link::Message& message,
     if (verdict == GossipFilter::Verdict::all_entries) {
       merge_entries(now, sender, request);
     }
+  } else if (own_load_) {
+    candidates_.add_candidate(now, message.session->user, sender, request.is_candidate());
   }
   merge_sender(now, sender, request);
 }
@@ -231,9 +249,10 @@ void PoolGossip::merge_entries(TimePoint now, const Address& sender,
   for (int index = 0; index < std::min(exchange.entries_size(), exchange_entries_max); ++index) {
     const pool::Entry& entry = exchange.entries(index);
     const Address address = wire::to_address(entry.address());
-    if (address != own_address_ && filter_.admit_address(address)) {
-      view_.merge_entry(
-          {address, now - hop_age - entry.age_ms() * 1ms, decode_load(entry.load()), sender});
+    const TimePoint update_time = now - hop_age - entry.age_ms() * 1ms;
+    if (address != own_address_ && update_time >= update_time_min_ &&
+        filter_.admit_address(address)) {
+      view_.merge_entry({address, update_time, decode_load(entry.load()), sender});
     }
   }
   view_.erase_expired_entries(now);

@@ -4,6 +4,7 @@
 
 #include "base/rate_limiter.hpp"
 #include "overlay/component.hpp"
+#include "supernode/pool/candidate_table.hpp"
 #include "supernode/pool/gossip_filter.hpp"
 #include "supernode/pool/pool_view.hpp"
 
@@ -23,13 +24,36 @@ struct PoolObservation {
   Duration candidate_interval{};
 };
 
+struct PoolCounts {
+  std::uint32_t supernode_count = 0;
+  std::uint32_t candidate_count = 0;
+};
+
+/// An answer of any eligible peer. The rest is what the directory would state, and is set only
+/// while that is silent.
+struct GossipAnswer {
+  Address responder;
+  Address observed_address;
+  PoolCounts counts;
+};
+
 /// Exchanges views of the pool with random supernodes. Supernodes spread their own load this way,
 /// and candidates read it.
 class PoolGossip final : private link::Handler {
  public:
   using ObservationHandler = std::function<void(TimePoint now, const PoolObservation& observation)>;
+  using AnswerHandler = std::function<void(TimePoint now, const GossipAnswer& answer)>;
 
-  PoolGossip(overlay::Context& context, ObservationHandler handle_observation);
+  PoolGossip(overlay::Context& context, AnswerHandler handle_answer,
+             ObservationHandler handle_observation);
+
+  void set_directory_state(bool is_silent, const PoolCounts& counts) {
+    is_directory_silent_ = is_silent;
+    counts_ = counts;
+  }
+  /// Takes every supernode for dead until it has stated a load after `time`.
+  void discard_entries_before(TimePoint time);
+  const CandidateTable& get_candidates() const { return candidates_; }
 
   const Address& get_own_address() const { return own_address_; }
   void set_own_address(const Address& address) { own_address_ = address; }
@@ -71,7 +95,12 @@ class PoolGossip final : private link::Handler {
 
   overlay::Context& context_;
   link::Port port_;
+  AnswerHandler handle_answer_;
   ObservationHandler handle_observation_;
+  CandidateTable candidates_;
+  PoolCounts counts_;
+  TimePoint update_time_min_ = TimePoint::min();
+  bool is_directory_silent_ = false;
   PoolView view_;
   GossipFilter filter_;
   Address own_address_;
