@@ -48,6 +48,9 @@ class MockDisk:
     def hang_operations(self, path: Path) -> None:
         self._rule_file.write_text(f"hang -1 {path.resolve()}\n")
 
+    def hang_reads(self, path: Path, offset: int) -> None:
+        self._rule_file.write_text(f"hang {offset} {path.resolve()}\n")
+
     def clear_fault(self) -> None:
         self._rule_file.write_text("")
 

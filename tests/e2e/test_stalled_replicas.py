@@ -39,6 +39,20 @@ def test_replica_whose_disk_hangs_is_removed(tmp_path: Path, hung_path: str) -> 
         start_replicas([restarted])
 
 
+@pytest.mark.parametrize("offset", [0, 16384])
+def test_hung_read_of_a_table_file_is_detected(tmp_path: Path, offset: int) -> None:
+    with Cluster(tmp_path) as cluster:
+        cluster.import_accounts()
+        hung = cluster.replicas[2]
+        hung.set_config_value("scrub_interval_seconds", 1)
+        disk = MockDisk(hung)
+        start_replicas(cluster.replicas)
+        table_file = max(hung.data_directory.glob("store/*.sst"), key=os.path.getsize)
+        assert table_file.stat().st_size > offset
+        disk.hang_reads(table_file, offset)
+        wait_until(lambda: "the disk does not respond" in hung.get_health().get("state", ""))
+
+
 def test_replica_whose_log_file_hangs_is_removed(cluster: Cluster) -> None:
     hung = cluster.replicas[2]
     hung.stop_process()

@@ -17,6 +17,7 @@ class DataDirectory {
   explicit DataDirectory(std::filesystem::path root) : root_(std::move(root)) {}
 
   /// Holds the etcd member's files and their Generation.
+  const std::filesystem::path& get_root() const { return root_; }
   std::filesystem::path get_log_path() const { return root_ / "log"; }
   std::filesystem::path get_store_path() const { return root_ / "store"; }
 

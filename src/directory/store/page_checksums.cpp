@@ -8,6 +8,7 @@
 #include <rocksdb/version.h>
 
 #include "directory/disk/checksum.hpp"
+#include "directory/disk/pending_read.hpp"
 #include "wire/codec.hpp"
 
 namespace cedarline::directory {
@@ -49,6 +50,7 @@ class PageRange {
     if (!buffer_) {
       return IOStatus::IOError("out of memory");
     }
+    const PendingRead pending_read;
     return file.Read(offset_, size_, options, &contents_, buffer_.get(), nullptr);
   }
 

@@ -1,19 +1,19 @@
 #pragma once
 
 #include <atomic>
-#include <filesystem>
 #include <thread>
 
 #include "base/time.hpp"
+#include "directory/disk/data_directory.hpp"
 
 namespace cedarline::directory {
 
-/// Periodically syncs a change to a data directory, and syncs and reads the files of its log and
-/// store, on a thread of its own, so that other threads can tell without blocking whether the disk
-/// hangs. A disk that fails the operation does not hang.
+/// Periodically syncs a change to a data directory, and syncs and reads the files that its log and
+/// store append to, on a thread of its own, so that other threads can tell without blocking whether
+/// the disk hangs. A disk that fails the operation does not hang.
 class DiskProbe {
  public:
-  DiskProbe(std::filesystem::path directory, std::filesystem::path log_path);
+  explicit DiskProbe(const DataDirectory& directory);
 
   /// Returns for how long the current operation has been running, or 0 between probes.
   Duration get_wait_duration() const;
@@ -22,14 +22,9 @@ class DiskProbe {
 
  private:
   void probe_disk();
-  void probe_log();
-  void probe_store();
   void probe_file(const std::filesystem::path& path);
 
-  const std::filesystem::path directory_;
-  const std::filesystem::path log_path_;
-  /// Each probe reads the next table file of the store.
-  std::size_t table_index_ = 0;
+  const DataDirectory& directory_;
   std::atomic<TimePoint> start_time_ = no_deadline;
   std::atomic<std::uintmax_t> free_space_ = 0;
   std::jthread thread_;

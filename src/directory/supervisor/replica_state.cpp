@@ -1,5 +1,6 @@
 #include "directory/supervisor/replica_state.hpp"
 
+#include "directory/disk/pending_read.hpp"
 #include "directory/supervisor/event_log.hpp"
 #include "runtime/clock.hpp"
 #include "runtime/files.hpp"
@@ -26,7 +27,7 @@ ReplicaState::ReplicaState(const SupervisorOptions& initial_options)
       data_directory(options.data_directory),
       host(options.replica_index, options.runtime_directory, rpc::TlsFiles(options.key_directory),
            options.thread_count),
-      disk_probe(options.data_directory, data_directory.get_log_path()) {
+      disk_probe(data_directory) {
   used_address_count = read_used_address_count(options.runtime_directory);
   network_id = options.network_id;
   const auto make_request = [this] { return make_status_request(options.replica_index); };
@@ -76,7 +77,8 @@ bool ReplicaState::sleep_unless_stopped(const std::stop_token& stop_token, Durat
 }
 
 Duration ReplicaState::get_disk_wait_duration() const {
-  return std::max(disk_probe.get_wait_duration(), get_log_wait_duration());
+  return std::max(
+      {disk_probe.get_wait_duration(), get_read_wait_duration(), get_log_wait_duration()});
 }
 
 recovery::ClusterView ReplicaState::get_peer_view() const {

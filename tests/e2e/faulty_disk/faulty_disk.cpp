@@ -6,7 +6,8 @@
 // Each sync of a file appends "PATH SIZE" to SYNC_RECORD_FILE. If RULE_FILE exists at the start, it
 // may at any time hold "read|write|sync OFFSET PATH". That operation then fails with EIO: on every
 // file in PATH if it is a directory, or else on PATH's inode where it covers OFFSET (-1 for any).
-// With "hang OFFSET PATH", none of them ever returns for PATH or anything in it.
+// With "hang OFFSET PATH", none of them ever returns for PATH or anything in it. If OFFSET
+// is not -1, that applies only to reads that cover it.
 #include <fcntl.h>
 #include <linux/filter.h>
 #include <linux/seccomp.h>
@@ -92,12 +93,14 @@ int handle_request(const seccomp_notif& request, const fs::path& rule_file,
 }
 
 bool is_hanging(const seccomp_notif& request, const fs::path& rule_file) {
+  const SystemCall& call = *std::ranges::find(system_calls, request.data.nr, &SystemCall::number);
   std::string operation;
   std::int64_t offset = 0;
   std::string hung_path;
   std::ifstream rule(rule_file);
   std::error_code ignored;
   return std::getline(rule >> operation >> offset >> std::ws, hung_path) && operation == "hang" &&
+         (offset < 0 || (call.operation == "read" && covers_offset(request, call, offset))) &&
          fs::read_symlink(fs::path("/proc") / std::to_string(request.pid) / "fd" /
                               std::to_string(request.data.args[0]),
                           ignored)
