@@ -207,7 +207,9 @@ init {
 #ifndef ONLY_REDUCTION
     :: initial_count = SMALL; target = LARGE
 #endif
+#ifndef ONLY_ADDITION
     :: initial_count = LARGE; target = SMALL
+#endif
     fi;
     count = initial_count;
     quorum_count = count;

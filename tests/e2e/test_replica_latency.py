@@ -39,6 +39,9 @@ class DelayProxy(contextlib.ExitStack):
         self.callback(thread.join)
         self.callback(setattr, self, "_is_stopping", True)
 
+    def get_round_trip(self, ends: set[Replica]) -> float:
+        return 0 if ends.isdisjoint(self._distant) else self.round_trip
+
     def _get_first_port(self, source: Replica) -> int:
         return UNUSED_PORT + PEER_PORT_COUNT * self._replicas.index(source)
 
@@ -70,12 +73,9 @@ class DelayProxy(contextlib.ExitStack):
             if not writer.is_closing():
                 writer.write(data)
 
-        def get_delay() -> float:
-            return 0 if ends.isdisjoint(self._distant) else self.round_trip / 2
-
         while data := await reader.read(65536):
-            asyncio.get_running_loop().call_later(get_delay(), write_data, data)
-        await asyncio.sleep(get_delay())
+            asyncio.get_running_loop().call_later(self.get_round_trip(ends) / 2, write_data, data)
+        await asyncio.sleep(self.get_round_trip(ends) / 2)
         writer.close()
 
 
