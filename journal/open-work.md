@@ -30,7 +30,6 @@ No second tester has tried the fixes that the testers made.
 
 - A wrong `--advertise` prints no cause.
 - The first call after all supernodes die has the cause `timeout`.
-- A client stays at a presence server that reports unconfirmed groups, although it has other attachments.
 
 ## Runs
 

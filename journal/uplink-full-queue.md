@@ -26,4 +26,6 @@ the cold start, for several causes, and were not traced.
 
 **Wrong guess.** Shedding on the age of a client's subscription would not have helped: the subscriptions were current, and the groups were not.
 
-**Open.** In the same trace, clients stayed with the supernode that reported unconfirmed groups, although they had other attachments. No test shows it.
+**Clients stayed.** In the same trace, clients stayed with the supernode that reported unconfirmed groups, although they had other attachments. A client with a
+contact in such a group now tries each of its other attachments once. Moving for as long as a group is unconfirmed would load the whole pool when the group itself is at fault.
+`ClientLeavesAServerThatAloneCannotReachAGroup` showed `unknown` for as long as it ran before.

@@ -124,6 +124,16 @@ def test_supernodes_that_are_short_of_cpu_time_do_not_collapse(tmp_path: Path) -
     assert json.loads((tmp_path / "report.json").read_text())["verdict"] == "pass"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/stranded-members.md")
+def test_restart_of_every_supernode_fails_few_calls(tmp_path: Path) -> None:
+    settings = ("population.online=1000", "population.accounts=5000", "duration=50s",
+                "traffic.calls_per_user_hour=30")
+    run_cedarline("simulate", REPOSITORY / "scenarios/cases/split-group-presence.toml", "--out",
+                  tmp_path, "--no-history", "--media-sample", "0.1",
+                  *(f"--set={setting}" for setting in settings))
+    assert load_report(tmp_path)["metrics"]["call_failure_rate"] <= 0.01
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-K16.md")
 def test_storm_on_quarter_megabit_uplinks_fails_few_calls(tmp_path: Path) -> None:
     settings = ("population.online=800", "population.accounts=4000", "supernode.uplink_kbps=256",

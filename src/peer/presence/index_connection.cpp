@@ -75,8 +75,12 @@ void IndexConnection::handle_check(TimePoint now, const Address& supernode,
     return;
   }
   // The wait keeps a client whose attachments are all unsuitable from cycling through them.
-  if (check.is_unsuitable() && now >= state_.selection_time + client_check_interval / 2 &&
-      attachments_.get_attachments().size() > 1) {
+  if (check.unconfirmed_ranges() == 0) {
+    state_.unconfirmed_server_count = 0;
+  }
+  if (now >= state_.selection_time + client_check_interval / 2 &&
+      attachments_.get_attachments().size() > 1 &&
+      (check.is_unsuitable() || try_leave_unconfirmed_server(check))) {
     leave_server(now);
     schedule_send(now);
     return;
@@ -110,6 +114,19 @@ void IndexConnection::handle_check(TimePoint now, const Address& supernode,
     confirm_versions(now, check);
   }
   state_.subscription.limit_round(check);
+}
+
+// If the fault is the group's, every server has it, so each other attachment is tried only once.
+bool IndexConnection::try_leave_unconfirmed_server(const pb::Check& check) {
+  const auto is_unconfirmed = [&](UserId user) {
+    return (get_range_bit(user) & check.unconfirmed_ranges()) != 0;
+  };
+  const bool should_leave =
+      check.unconfirmed_ranges() != 0 &&
+      state_.unconfirmed_server_count + 1U < attachments_.get_attachments().size() &&
+      std::ranges::any_of(owner_.list_watched_users(), is_unconfirmed);
+  state_.unconfirmed_server_count += should_leave ? 1 : 0;
+  return should_leave;
 }
 
 void IndexConnection::confirm_versions(TimePoint now, const pb::Check& check) {

@@ -75,6 +75,8 @@ class IndexConnection {
     std::uint8_t quota_refusal_count = 0;
     /// The servers since the last complete Check.
     std::uint8_t incomplete_server_count = 0;
+    /// The servers that were left for an unconfirmed group, since one confirmed every group.
+    std::uint8_t unconfirmed_server_count = 0;
     /// The polls of this stream that an approaching or past expiry has caused.
     std::uint8_t early_poll_count = 0;
     /// No Check has confirmed the held versions since the last expiry.
@@ -95,6 +97,7 @@ class IndexConnection {
 
   void schedule_send(TimePoint time) { state_.send_time = std::min(state_.send_time, time); }
   void mark_changed(TimePoint now, Granularity change);
+  bool try_leave_unconfirmed_server(const pb::Check& check);
   /// Postpones the expiry as far as `check` allows, and polls early if that is not far enough.
   void confirm_versions(TimePoint now, const pb::Check& check);
   void select_server(TimePoint now);

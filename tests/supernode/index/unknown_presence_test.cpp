@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "protocol/presence/lag_bound.hpp"
+#include "supernode/index/group.hpp"
 #include "support/presence_network.hpp"
 
 namespace cedarline::test {
@@ -141,6 +142,29 @@ TEST_F(UnknownPresenceTest, ClientsLeaveTheSmallerPartOfASplitPool) {
     ASSERT_EQ(ann->shown_presence["cat"], Presence::offline);
     network.run_for(1s);
   }
+}
+
+TEST_F(UnknownPresenceTest, ClientLeavesAServerThatAloneCannotReachAGroup) {
+  add_supernodes(70);
+  network.run_for(3min);
+  const auto get_group = [](auto key) {
+    return presence::Group::from_position(presence::get_position(key), 3);
+  };
+  const presence::Group group = get_group(crypto::derive_user_id("bob"));
+  const auto server = std::ranges::find_if(
+      pool.begin() + 6, pool.end(),
+      [&](const Address& address) { return get_group(address).index / 4 != group.index / 4; });
+  link_accounts("dan", "bob");
+  PresenceDevice& dan = add_device("dan", {static_cast<std::size_t>(server - pool.begin()), 0, 1});
+  ASSERT_TRUE(dan.wait_until_shown("bob", Presence::online, 10s));
+  network.filter = [&](const Packet& packet) {
+    const Address& destination = packet.destination.address;
+    return packet.source != *server || std::ranges::count(pool, destination) == 0 ||
+           get_group(destination).index / 2 != group.index / 2;
+  };
+  network.run_for(2min);
+  bob->run_command({.kind = CommandKind::set_presence, .presence = Presence::away});
+  EXPECT_TRUE(dan.wait_until_shown("bob", Presence::away, presence::bound::delivery));
 }
 
 // journal/bug-pool-partition-breaks-presence.md
