@@ -13,6 +13,7 @@ CONFIGURATIONS = [
     ("rosters", "-DN=3 -DR=2 -DW=3 -DFAULTS=1"),
     ("rosters", "-DN=3 -DR=3 -DW=2 -DFAULTS=1"),
     ("certificates", "-DREQUESTS_MAX=4"),
+    ("resumes", ""),
 ]
 # The model, the assertion of monitor.inc that must fail, and the variants.
 WEAKENED_RULES = [
@@ -34,6 +35,8 @@ WEAKENED_RULES = [
         "DUPLICATE_RELEASES", "RESUME_RELEASES", "SIGN_OUT_ENDS_FENCE", "REFUSAL_ENDS_FENCE",
         "UNNUMBERED_FENCE", "UNFENCED_REPLACEMENT"]),
     ("certificates", "is_wrong_verdict", ["COPY_KEEPS_EPOCH", "EARLY_BINDING", "CLONE"]),
+    ("resumes", "is_stale_ring", ["EARLY_GRANT"]),
+    ("resumes", "is_wrong_verdict", ["ANY_EPOCH_RESUMES", "KEPT_CERTIFICATE"]),
     ("counters", "is_stale_ring", ["CONFIRMED_BY_R", "UNSYNCED_COUNTER"]),
     ("counters", "is_wrong_verdict", ["UNSIGNED_VETO", "COUNTER_ONLY_ORDER"]),
     ("restores", "is_stale_ring", [
@@ -50,6 +53,7 @@ GOALS = [
     ("rosters", ["RING_BY_SUCCESSOR", "TAKEOVER_BY_RETIREMENT", "TAKEOVER_ON_BOTH_ROSTERS"]),
     ("leases", ["RING_DURING_DOWNTIME", "TAKEOVER_BY_EXPIRY"]),
     ("certificates", ["RING_AFTER_INHERITED_FENCE", "RING_BY_COPY"]),
+    ("resumes", ["ORIGINAL_REPLACES_COPY"]),
     ("counters", ["CONFIRMATION_WITH_STALE_SIGNERS"]),
     ("restores", ["RING_ON_RESTORED_LOGIN", "TAKEOVER_AFTER_RESTORE"]),
     ("handovers", ["RING_BY_NEW_HISTORY", "TAKEOVER_BEFORE_EXPIRY"]),
