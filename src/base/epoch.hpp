@@ -7,12 +7,12 @@
 namespace cedarline {
 
 inline constexpr int process_counter_bit_count = 21;
+/// No process has this counter: a device that reaches it needs the password.
 inline constexpr std::uint32_t process_counter_max = (1U << process_counter_bit_count) - 1;
 
-/// Uses the low bits of `resume_counter`. A device replaces its certificate when they wrap.
-constexpr Epoch make_epoch(std::uint32_t login_epoch, std::uint64_t resume_counter = 0) {
+constexpr Epoch make_epoch(std::uint32_t login_epoch, std::uint64_t process_counter = 0) {
   return Epoch{(std::uint64_t{login_epoch} << process_counter_bit_count) |
-               (resume_counter & process_counter_max)};
+               (process_counter & process_counter_max)};
 }
 
 constexpr std::uint32_t get_login_epoch(Epoch epoch) {

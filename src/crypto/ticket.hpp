@@ -1,16 +1,11 @@
-// A ticket is the directory's statement that two public keys belong to one session. Anyone verifies
-// it offline. It has no expiry time: a ticket with a higher epoch replaces it.
+// A ticket states that two public keys belong to one process of a device. The key of the device's
+// certificate signs it, so a start needs no directory. A ticket with a higher epoch replaces it.
 #pragma once
 
 #include <algorithm>
-#include <optional>
-#include <span>
-#include <vector>
 
-#include "base/ids.hpp"
-#include "base/random.hpp"
-#include "crypto/suite.hpp"
-#include "wire/codec.hpp"
+#include "base/epoch.hpp"
+#include "crypto/certificate.hpp"
 
 namespace cedarline::crypto {
 
@@ -45,35 +40,23 @@ struct TicketClaims {
   bool operator==(const TicketClaims&) const = default;
 };
 
-using MerkleNode = ByteArray<16>;
-inline constexpr std::size_t ticket_depth_max = 6;
-
-/// One signature covers the Merkle root of up to 2^ticket_depth_max claims. The directory draws
-/// `salt` after the claims are fixed, so a forgery needs a second preimage, not a collision.
 struct Ticket {
   TicketClaims claims;
-  Salt salt{};
-  std::uint8_t leaf_index = 0;
-  std::uint8_t depth = 0;
-  std::array<MerkleNode, ticket_depth_max> path{};
+  Certificate certificate;
   Signature signature{};
   bool operator==(const Ticket&) const = default;
 };
 
-inline constexpr std::size_t ticket_claims_size =
-    sizeof(UserId) + sizeof(Epoch) + 2 * sizeof(PublicKey) + sizeof(LoginTag);
-inline constexpr std::size_t ticket_size_max = ticket_claims_size + sizeof(Salt) + 2 +
-                                               ticket_depth_max * sizeof(MerkleNode) +
+/// The certificate gives the user and the login epoch.
+inline constexpr std::size_t ticket_size_max = certificate_size_max + sizeof(std::uint32_t) +
+                                               2 * sizeof(PublicKey) + sizeof(LoginTag) +
                                                sizeof(Signature);
 
-/// Returns one ticket for each element of `claims`, in order.
-std::vector<Ticket> issue_tickets(const Suite& suite, const SigningKeyPair& directory_keys,
-                                  Random& random, std::span<const TicketClaims> claims);
+/// `device_seed` is that of the certificate's key.
+Ticket sign_ticket(const Suite& suite, const Certificate& certificate, const Key& device_seed,
+                   const TicketClaims& claims);
 
-/// Returns the root that the claims and the path lead to.
-MerkleNode compute_ticket_root(const Suite& suite, const Ticket& ticket);
-
-/// Returns whether one of `trusted_keys` signed the ticket.
+/// Returns whether one of `trusted_keys` signed the certificate, and its key the claims.
 bool verify_ticket(const Suite& suite, std::span<const PublicKey> trusted_keys,
                    const Ticket& ticket);
 

@@ -28,7 +28,7 @@ enum class Change : std::uint8_t {
   shutdown_requested,   ///< The process exits once every component is ready to.
   attachments_silent,   ///< All are silent or leaving, or a lost primary finds no replacement.
   network_changed,      ///< PeerConfig::network has been replaced by a newer configuration.
-  ticket_renewed,       ///< The session has a new ticket, with the same claims.
+  ticket_renewed,       ///< The session has a new certificate, and the same claims.
   route_changed,        ///< The machine's routes, or the IP of a replica's host name, have changed.
   session_replacing,    ///< This device replaces its own session. signed_out follows.
   session_confirmed,    ///< A restored session has its first Confirmation, and reports `signed_in`.
@@ -40,9 +40,13 @@ struct SeenSession : link::SessionId {
   SeenSession(UserId user, Epoch epoch, crypto::LoginTag login_tag = {})
       : link::SessionId{user, epoch}, login_tag(login_tag) {}
   explicit SeenSession(const crypto::TicketClaims& claims)
-      : SeenSession(claims.user, claims.epoch, claims.login_tag) {}
+      : link::SessionId{claims.user, claims.epoch},
+        login_tag(claims.login_tag),
+        is_from_ticket(true) {}
 
   crypto::LoginTag login_tag;
+  /// The directory may not have granted its process counter.
+  bool is_from_ticket = false;
   /// Set if this supernode is to announce a login's notice to the presence index.
   ByteView signed_notice;
 };

@@ -23,6 +23,10 @@ bool is_session_change(CommandKind kind) { return kind == sign_in || kind == sig
 
 bool needs_session(CommandKind kind) { return !is_session_change(kind) && kind != create_account; }
 
+bool needs_directory(CommandKind kind) {
+  return needs_session(kind) && kind != call && kind != set_presence;
+}
+
 bool is_immediate(CommandKind kind) { return kind == answer || kind == reject || kind == hang_up; }
 
 Result<> normalize_arguments(Command& command) {
@@ -55,6 +59,9 @@ void CommandQueue::add_command(TimePoint now, CommandId id, Command command,
   } else if (state_->waiting.size() >= waiting_commands_max && !is_session_change(command.kind)) {
     context_.fail_command(id, make_queue_full_error().value());
   } else {
+    if (needs_directory(command.kind)) {
+      session_.expedite_resume(now);
+    }
     state_.get_mutable().waiting.push_back(
         {id, std::move(command), arrival_time,
          validity ? std::nullopt
@@ -81,6 +88,7 @@ void CommandQueue::handle_reply(CommandId id) {
     State& state = state_.get_mutable();
     --state.open_counts.at(to_underlying(match->second.kind));
     state.open.erase(match);
+    session_.set_dialling(has_open_command(call));
   }
   schedule_update();
   state_.reset_if_empty();
@@ -127,10 +135,13 @@ bool CommandQueue::has_conflict(const Command& command) const {
          });
 }
 
-// A resume keeps the user, so the components wait for it themselves.
+// A resume keeps the user, so the components wait for it themselves. A replacement ends the session
+// that they would use.
 bool CommandQueue::is_waiting_for_sign_in(CommandKind kind) const {
-  return needs_session(kind) && (session_.get_password_sign_in_user() != nullptr ||
-                                 (kind == set_presence && session_.is_signing_in()));
+  return needs_session(kind) &&
+         (session_.get_password_sign_in_user() != nullptr ||
+          session_.is_replacement_open(needs_directory(kind)) ||
+          (kind == set_presence && session_.is_signing_in() && !session_.is_session_reported()));
 }
 
 TimePoint CommandQueue::get_wait_end(const WaitingCommand& entry) const {
@@ -142,7 +153,7 @@ TimePoint CommandQueue::get_wait_end(const WaitingCommand& entry) const {
   if (entry.refusal && (!session_.get_user_name().empty() || session_.is_signing_in())) {
     return entry.arrival_time + invalid_sign_in_delay;
   }
-  return kind == sign_out && session_.is_resume_attempt_open()
+  return kind == sign_out && session_.is_resume_attempt_open() && session_.get_session() == nullptr
              ? entry.arrival_time + resume_wait_max
              : TimePoint::min();
 }
@@ -186,6 +197,7 @@ void CommandQueue::start_command(TimePoint now, WaitingCommand entry) {
   State& state = state_.get_mutable();
   state.open.emplace(entry.id, OpenCommand{kind, entry.command.user});
   ++state.open_counts.at(to_underlying(kind));
+  session_.set_dialling(has_open_command(call));
   owner_.start_command(now, entry.id, std::move(entry.command), now - entry.arrival_time);
   if (is_session_change(kind)) {
     refusal_time_ = TimePoint::min();

@@ -23,7 +23,7 @@ class CommandQueue {
     virtual void cancel_dial(TimePoint now) = 0;
   };
 
-  CommandQueue(const overlay::Context& context, const Session& session, Owner& owner)
+  CommandQueue(const overlay::Context& context, Session& session, Owner& owner)
       : context_(context), session_(session), owner_(owner) {}
 
   void add_command(TimePoint now, CommandId id, Command command, TimePoint arrival_time);
@@ -70,7 +70,7 @@ class CommandQueue {
   void schedule_update();
 
   const overlay::Context& context_;
-  const Session& session_;
+  Session& session_;
   Owner& owner_;
   Lazy<State> state_;
   TimePoint timeout_ = no_deadline;

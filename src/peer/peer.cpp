@@ -103,6 +103,9 @@ struct Peer::Components final : overlay::Listener,
   }
 
   void handle_change(TimePoint now, overlay::Change change) override {
+    if (change == overlay::Change::attachments_changed) {
+      session.set_attachments(attachments.get_attachments());
+    }
     visit_components([&](overlay::Component& component) { component.handle_change(now, change); });
   }
 
@@ -120,7 +123,7 @@ struct Peer::Components final : overlay::Listener,
   }
 
   bool is_callable() const override {
-    return session.get_session() != nullptr && attachments.has_responsive_attachment();
+    return session.is_session_reported() && attachments.has_responsive_attachment();
   }
 
   std::uint32_t get_serving_uplink_kbps() const override {
@@ -215,7 +218,7 @@ void Peer::Components::start_command(TimePoint now, CommandId id, Command comman
                                      Duration queue_delay) {
   context.command_queue_delay = queue_delay;
   const absl::Cleanup reset_delay = [this] { context.command_queue_delay = {}; };
-  if (command.kind == CommandKind::sign_in && session.get_session() == nullptr) {
+  if (command.kind == CommandKind::sign_in && !session.is_session_reported()) {
     telemetry.handle_sign_in_command(now - queue_delay);
   }
   switch (command.kind) {
@@ -287,9 +290,9 @@ Status Peer::get_status() const {
                 .unauthenticated_datagram_count = components_->drops.unauthenticated,
                 .is_callable = components_->is_callable(),
                 .call_quality = components_->calls.get_call_quality()};
-  if (const overlay::SessionInfo* session = components_->session.get_session()) {
+  if (components_->session.is_session_reported()) {
     status.is_signed_in = true;
-    status.epoch = session->ticket.claims.epoch;
+    status.epoch = components_->session.get_session()->ticket.claims.epoch;
     status.presence = components_->presence.get_presence();
   }
   for (const Address& address : components_->attachments.get_attachments()) {

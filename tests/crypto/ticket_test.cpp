@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "support/tickets.hpp"
+
 namespace cedarline::crypto {
 namespace {
 
@@ -9,7 +11,9 @@ struct TicketTest : testing::Test {
   std::vector<Ticket> issue_batch(std::size_t ticket_count) {
     std::vector<TicketClaims> claims(ticket_count);
     for (TicketClaims& entry : claims) {
-      entry = {UserId{random()}, Epoch{random()}, random.draw_bytes<32>(), random.draw_bytes<32>()};
+      entry = {UserId{random()},
+               make_epoch(static_cast<std::uint32_t>(random()), random.draw_below(1000)),
+               random.draw_bytes<32>(), random.draw_bytes<32>()};
     }
     return issue_tickets(suite, keys, random, claims);
   }
@@ -53,6 +57,20 @@ TEST_F(TicketTest, AnyChangedByteOrTruncationIsRejected) {
     }
     EXPECT_FALSE(is_accepted(ByteView(encoded).first(index)));
   }
+}
+
+TEST_F(TicketTest, DeviceKeySignsOnlyForItsOwnUserAndLoginEpoch) {
+  const SigningKeyPair device = suite.derive_signing_keys({2});
+  const CertificateClaims login{UserId{7}, 3, device.public_key};
+  const Certificate certificate = issue_certificates(suite, keys, random, {&login, 1}).front();
+  const auto is_valid = [&](const Key& seed, UserId user, Epoch epoch) {
+    return verify_ticket(suite, {&keys.public_key, 1},
+                         sign_ticket(suite, certificate, seed, {user, epoch}));
+  };
+  EXPECT_TRUE(is_valid(device.seed, UserId{7}, make_epoch(3, 9)));
+  EXPECT_FALSE(is_valid(device.seed, UserId{8}, make_epoch(3, 9)));
+  EXPECT_FALSE(is_valid(device.seed, UserId{7}, make_epoch(4, 0)));
+  EXPECT_FALSE(is_valid({3}, UserId{7}, make_epoch(3, 9)));
 }
 
 }  // namespace

@@ -212,6 +212,10 @@ class Peer(JsonProcess):
         return self.run_command("sign_in", user=user, password=make_password(user))
 
 
+def make_epoch(login_epoch: int, process_counter: int = 0) -> int:
+    return login_epoch << 21 | process_counter
+
+
 def make_password(user: str) -> str:
     return f"password of {user}"
 

@@ -91,7 +91,9 @@ class CheckedDevice:
             states = self.states + [complete_sign_in(state, state["pending"])
                                     for state in self.states if state["pending"]]
             # A cancelled sign-in may commit, and so replace the device's own session.
-            if self.peer.list_events("superseded"):
+            if self.peer.list_events("superseded") or any(
+                    event["error"] == "not_signed_in"
+                    for event in self.peer.list_events("sign_in_refused")):
                 states += [{**state, "user": ""} for state in states]
             self.states = list({json.dumps(successor, sort_keys=True): successor for state in states
                                 for successor in apply_request(state, request, reply)}.values())

@@ -10,7 +10,8 @@ from pathlib import Path
 import pytest
 
 from cluster import Cluster, Replica, kill_replicas, start_replicas, wait_until_serving
-from driver import CEDARLINE, Argument, make_password, run_cedarline, run_successfully, wait_until
+from driver import (CEDARLINE, Argument, make_epoch, make_password, run_cedarline, run_successfully,
+                    wait_until)
 from test_resize import grow_by_restore
 
 FUTURE_FLOOR_OPTION = ["--epoch-floor", "2000000000"]
@@ -167,7 +168,7 @@ def test_restore_refuses_an_epoch_floor_behind_the_data(cluster: Cluster) -> Non
         replica.wipe_disk()
     run_successfully(*command, "--epoch-floor", lost_epoch)
     start_replicas([replica])
-    assert get_new_epoch(cluster) == lost_epoch + 1
+    assert get_new_epoch(cluster) == lost_epoch + make_epoch(1)
 
 
 @pytest.mark.parametrize("cluster", [1], indirect=True)

@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from driver import (DEFAULT_TIMEOUT, PRESENCE_DEADLINE, REPLY_DEADLINE, Argument, Network, Peer,
-                    connect_call, make_password, wait_for_audio, wait_until)
+                    connect_call, make_epoch, make_password, wait_for_audio, wait_until)
 
 HOUR = 3600
 # Above the lifetimes of a permit, a primary attachment and a role report.
@@ -75,7 +75,7 @@ def test_wall_clock_step_affects_no_sign_in_back_off_or_expiry(
         # The device restarts with a wall clock that is an hour from that of its stored state.
         bob.stop_process(signal.SIGKILL)
         bob = network.start_peer("bob")
-        bob.wait_for_event("signed_in", REPLY_DEADLINE, epoch=2)
+        bob.wait_for_event("signed_in", REPLY_DEADLINE, epoch=make_epoch(1, 1))
         check_callable(ann, bob)
 
         # Without a directory, a step extends no permit and no deadline, and moves no retry.
@@ -95,7 +95,7 @@ def test_wall_clock_step_affects_no_sign_in_back_off_or_expiry(
 
         for replica in network.replicas:
             network.restart_node(replica)
-        new_bob.wait_for_event("signed_in", 3 * DEFAULT_TIMEOUT, epoch=3)
+        new_bob.wait_for_event("signed_in", 3 * DEFAULT_TIMEOUT, epoch=make_epoch(2))
         check_callable(ann, new_bob)
 
 
@@ -135,7 +135,7 @@ def test_cloned_state_directory_leaves_one_live_session(network: Network) -> Non
     shutil.copytree(network.directory / "bob", network.directory / "clone")
     bob.process.send_signal(signal.SIGCONT)
     clone = network.start_peer("clone")
-    clone.wait_for_event("signed_in", epoch=2)
+    clone.wait_for_event("signed_in", epoch=make_epoch(2, 1))
     check_callable(ann, clone)
     assert not bob.list_events("ringing")
     assert not bob.try_command("call", user="ann")["ok"]
@@ -156,7 +156,7 @@ def test_resume_is_not_sent_before_its_counter_is_synced(network: Network) -> No
     ann = start_peer_on_slow_disk(network, "ann")
     ann.wait_for_event("sign_in_refused", error="storage_failure")
     ann.stop_process(signal.SIGKILL)
-    assert network.start_peer("second").sign_in("ann")["epoch"] == 2
+    assert network.start_peer("second").sign_in("ann")["epoch"] == make_epoch(2)
 
 
 def test_sign_in_on_a_slow_disk_is_refused_in_time_and_then_succeeds(network: Network) -> None:
@@ -166,7 +166,7 @@ def test_sign_in_on_a_slow_disk_is_refused_in_time_and_then_succeeds(network: Ne
     second.get_status()
     reply = second.try_command("sign_in", user="ann", password=make_password("ann"))
     assert reply["error"] == "storage_failure" and reply["retry_after_ms"] > 0
-    second.wait_for_event("signed_in", epoch=2)
+    second.wait_for_event("signed_in", epoch=make_epoch(2))
 
 
 def test_cancelled_sign_in_is_not_resumed_after_a_kill_on_a_slow_disk(network: Network) -> None:

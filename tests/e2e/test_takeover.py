@@ -9,8 +9,8 @@ from pathlib import Path
 import pytest
 
 from cluster import Cluster, kill_replicas, start_replicas
-from driver import (DEFAULT_TIMEOUT, REPLY_DEADLINE, Network, connect_call, make_password,
-                    read_clock, run_successfully)
+from driver import (DEFAULT_TIMEOUT, REPLY_DEADLINE, Network, connect_call, make_epoch,
+                    make_password, read_clock, run_successfully)
 
 TAKEOVER_DEADLINE = 5.0
 
@@ -63,7 +63,7 @@ def test_login_during_a_reboot_of_all_replica_hosts_wins_when_it_is_repeated(
     new_ann.wait_for_event("sign_in_refused", 6 * DEFAULT_TIMEOUT, error="login_order_unknown")
     assert ann.run_command("get_profile")
     new_ann.sign_in("ann")
-    assert new_ann.get_status()["epoch"] == 2
+    assert new_ann.get_status()["epoch"] == make_epoch(2)
 
 
 def test_older_login_that_a_paused_replica_delays_loses(cluster: Cluster) -> None:

@@ -79,7 +79,6 @@ def test_supernode_that_is_restored_from_a_snapshot_serves_again(cluster: Cluste
     assert not supernode.list_events("superseded")
 
 
-@pytest.mark.xfail(strict=True, reason="its own later login counts as that of another device")
 def test_supernode_that_is_restored_twice_from_one_snapshot_serves_again(cluster: Cluster) -> None:
     create_outdated_snapshot(cluster)
     restore_snapshot(cluster)

@@ -18,8 +18,8 @@ import pytest
 from cluster import CLIENT_PORT, Cluster, replace_toml_value, start_replicas
 from create_upgrade_fixture import (BACKED_UP_CONTACTS, DECOMPOSED_PASSWORD, FINAL_CONTACTS,
                                     IMPORTED_USERS, RECOVERED_CONTACTS)
-from driver import (DEFAULT_TIMEOUT, REPOSITORY, Peer, connect_call, load_report, run_cedarline,
-                    run_successfully, wait_until)
+from driver import (DEFAULT_TIMEOUT, REPOSITORY, Peer, connect_call, load_report, make_epoch,
+                    run_cedarline, run_successfully, wait_until)
 from namespaces import run_in_namespaces
 from overlay import Overlay
 from test_key_files import is_reload_accepted
@@ -106,7 +106,7 @@ def test_restore_of_the_old_program_raises_the_epochs(old_cluster: Cluster) -> N
         replica.wipe_disk()
         (replica.directory / "data-restored").rename(replica.data_directory)
     start_replicas(old_cluster.replicas)
-    assert old_cluster.start_peer(old_cluster.replicas[0]).sign_in("ann")["epoch"] > 1_000_000
+    assert old_cluster.start_peer(old_cluster.replicas[0]).sign_in("ann")["epoch"] > make_epoch(1_000_000)
     check_accounts(old_cluster, BACKED_UP_CONTACTS)
 
 
@@ -122,7 +122,7 @@ def test_recovery_of_the_old_program_outranks_the_excluded_disks(old_cluster: Cl
 @for_each_version
 def test_devices_resume_without_a_password(old_cluster: Cluster) -> None:
     start_replicas(old_cluster.replicas)
-    for expected_epoch in (2, 3):
+    for expected_epoch in (make_epoch(2, 1), make_epoch(2, 2)):
         ann, bob = (start_device(old_cluster, user) for user in ("ann", "bob"))
         for peer in (ann, bob):
             peer.wait_for_event("signed_in", epoch=expected_epoch)

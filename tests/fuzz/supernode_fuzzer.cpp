@@ -9,6 +9,7 @@
 #include "protocol/attachment/protocol.hpp"
 #include "protocol/presence/messages.hpp"
 #include "protocol/presence/varint.hpp"
+#include "support/tickets.hpp"
 #include "support/whole_peer.hpp"
 
 namespace cedarline::test {

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "support/test_network.hpp"
+#include "support/tickets.hpp"
 
 namespace cedarline::link {
 namespace {

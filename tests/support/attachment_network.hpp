@@ -12,6 +12,7 @@
 #include "peer/attachment/attachments.hpp"
 #include "supernode/supernode.hpp"
 #include "support/test_network.hpp"
+#include "support/tickets.hpp"
 #include "wire/datagram.hpp"
 
 namespace cedarline::test {

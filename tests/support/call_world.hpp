@@ -11,6 +11,7 @@
 #include "supernode/relay/call_router.hpp"
 #include "supernode/relay/relay.hpp"
 #include "support/test_network.hpp"
+#include "support/tickets.hpp"
 
 namespace cedarline::test {
 

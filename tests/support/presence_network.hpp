@@ -9,6 +9,7 @@
 #include "supernode/index/presence_index.hpp"
 #include "support/presence_directory.hpp"
 #include "support/test_network.hpp"
+#include "support/tickets.hpp"
 
 namespace cedarline::test {
 

@@ -33,7 +33,7 @@ class SessionDevice final : public Node,
   supernode::DirectoryTunnel& get_tunnel() { return process_->tunnel.value(); }
   peer::Session& get_session() { return process_->session; }
   overlay::Context& get_context() { return process_->context; }
-  bool is_signed_in() { return get_session().get_session() != nullptr; }
+  bool is_signed_in() { return get_session().is_session_reported(); }
   link::SessionId get_session_id() {
     const crypto::TicketClaims& claims = get_session().get_session()->ticket.claims;
     return {claims.user, claims.epoch};
@@ -93,6 +93,8 @@ class SessionDevice final : public Node,
   TestNetwork::Host& host;
   std::optional<Bytes> session_record;
   std::optional<Bytes> supernode_cache_record;
+  std::optional<Bytes> installation_record;
+  overlay::StateIdentity identity;
   bool is_disk_full = false;
   Duration hashing_duration = 1ms;
   std::vector<Address> cached_supernodes;
@@ -129,12 +131,17 @@ class SessionDevice final : public Node,
 
   TimePoint get_time() const { return cluster_.network.now; }
 
-  std::optional<Bytes> load_record(overlay::StateKey key) override {
+  std::optional<Bytes> load_record(overlay::StateKey key) override { return select_record(key); }
+  std::optional<Bytes>& select_record(overlay::StateKey key) {
+    if (key == overlay::StateKey::installation) {
+      return installation_record;
+    }
     return key == overlay::StateKey::session ? session_record : supernode_cache_record;
   }
-  bool store_record(overlay::StateKey /*key*/, ByteView record) override {
+  overlay::StateIdentity get_identity() const override { return identity; }
+  bool store_record(overlay::StateKey key, ByteView record) override {
     if (!is_disk_full) {
-      session_record = to_bytes(record);
+      select_record(key) = to_bytes(record);
     }
     return !is_disk_full;
   }
@@ -157,7 +164,7 @@ class SessionDevice final : public Node,
   }
   void handle_change(TimePoint /*now*/, overlay::Change change) override {
     changes.push_back(change);
-    if (change == overlay::Change::signed_in) {
+    if (change == overlay::Change::signed_in || change == overlay::Change::session_resumed) {
       granted_supernodes = get_session().get_session()->supernodes;
     }
   }

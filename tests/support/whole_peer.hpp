@@ -85,6 +85,7 @@ class WholePeer final : public Node,
   /// Stands for the network file and the options.
   overlay::PeerConfig config;
   std::map<overlay::StateKey, Bytes> records;
+  overlay::StateIdentity identity;
   std::vector<Event> events;
   std::map<CommandId, Reply> replies;
   std::map<CommandId, TimePoint> reply_times;
@@ -158,6 +159,7 @@ class WholePeer final : public Node,
     }
   }
 
+  overlay::StateIdentity get_identity() const override { return identity; }
   std::optional<Bytes> load_record(overlay::StateKey key) override {
     return records.contains(key) ? std::optional(records.at(key)) : std::nullopt;
   }

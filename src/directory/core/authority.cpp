@@ -43,7 +43,7 @@ void Authority::set_keys(DirectoryKeys keys) {
 std::optional<crypto::Key> Authority::derive_request_key(const KeyGeneration& generation,
                                                          const RequestEnvelope& request) const {
   if (const auto* credential = std::get_if<CredentialId>(&request.key_id)) {
-    return request.type == DatagramType::resume_request
+    return request.type == DatagramType::resume_request || request.is_restored
                ? derive_device_secret(generation, *credential)
                : derive_session_secret(generation, *credential);
   }

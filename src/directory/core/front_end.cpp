@@ -14,6 +14,18 @@ bool is_later_page(const proto::PageRequest& page) {
   return page.offset() > 0 || page.is_block_list();
 }
 
+/// Replaces the device's id with the one that the session's resume gives it.
+void identify_restored_session(const Authority& authority, PendingSessionRequest& pending) {
+  const proto::RestoredSession& restored = pending.request.restored_session();
+  pending.restored_device_id = pending.session.id;
+  pending.restored_owner_id =
+      authority.derive_owner_id(pending.session.id, restored.resume_token());
+  pending.session.id = authority.derive_session_id(
+      pending.restored_owner_id, get_process_counter(Epoch{pending.request.epoch()}),
+      wire::parse_fixed_field<SessionPublicKeys>(restored.public_keys())
+          .value_or(SessionPublicKeys()));
+}
+
 }  // namespace
 
 FrontEnd::FrontEnd(DirectoryCore& core, std::uint32_t index, const Policy& policy,
@@ -166,17 +178,18 @@ void FrontEnd::handle_resume_request(TimePoint now, Input& input) {
     return;
   }
   const auto request = wire::parse_fixed_field<ResumeRequest>(as_string_view(*plaintext));
-  if (!request || request->counter > UINT32_MAX) {
+  if (!request) {
     ++statistics_.drops.malformed;
+    return;
+  }
+  if (request->counter >= process_counter_max) {
+    sender_.send_failure(input.requester, {ErrorCode::not_signed_in});
     return;
   }
   const SignInCommand command =
       sign_in_service_.prepare_resume(std::get<CredentialId>(input.envelope.key_id), *request);
   if (try_admit(now, input, command.session_id)) {
-    std::array<Address, attachments_max> supernodes;
-    std::ranges::transform(request->proposed_supernodes, supernodes.begin(), wire::to_address);
-    sign_in_service_.propose_sign_in(now, input.requester, command, request->keys, std::nullopt,
-                                     supernodes);
+    sign_in_service_.propose_resume(now, input.requester, command, *request);
   }
 }
 
@@ -190,7 +203,8 @@ void FrontEnd::handle_session_request(TimePoint now, Input& input) {
   auto request = wire::parse_message<proto::SessionRequest>(*plaintext);
   const bool is_direct_udp = requester.source.protocol == Protocol::udp && !requester.tunnel_route;
   if (!request || !is_session_request_valid(session.user, *request) ||
-      (request->has_report_role() && !is_direct_udp)) {
+      (request->has_report_role() && !is_direct_udp) ||
+      (input.envelope.is_restored && !is_served_before_grant(*request))) {
     ++statistics_.drops.malformed;
   } else if (request->has_report_role() && !has_valid_cookie(now, input)) {
     // Other peers will send to this address.
@@ -200,7 +214,11 @@ void FrontEnd::handle_session_request(TimePoint now, Input& input) {
                                                   is_later_page(request->get_page()))) {
     sender_.send_refusal(requester, sampling_random_.draw_duration(1s, 10s), {});
   } else {
-    session_service_.handle_request(now, {requester, session, std::move(*request)});
+    PendingSessionRequest pending{requester, session, std::move(*request)};
+    if (input.envelope.is_restored) {
+      identify_restored_session(core_.authority, pending);
+    }
+    session_service_.handle_request(now, std::move(pending));
   }
 }
 

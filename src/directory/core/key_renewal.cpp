@@ -1,5 +1,6 @@
 #include "directory/core/key_renewal.hpp"
 
+#include "directory/core/certificate_release.hpp"
 #include "directory/core/fence_gate.hpp"
 
 namespace cedarline::directory {
@@ -10,6 +11,8 @@ struct PendingRenewal {
   std::vector<std::uint64_t> owner_ids;
   std::uint64_t session_token = 0;
   std::optional<SessionPublicKeys> session_keys;
+  std::optional<crypto::PublicKey> certified_key;
+  std::uint32_t login_epoch = 0;
 };
 
 namespace {
@@ -17,12 +20,6 @@ namespace {
 constexpr int token_nonces_max = 2;
 
 constexpr bool is_legacy_token(std::uint64_t token) { return token == 0 || token % 2 != 0; }
-
-SessionRow read_row(const ReplicatedState& state, UserId user) {
-  const auto lock = state.lock_for_reading();
-  const SessionRow* row = state.get_sessions().find_row(user);
-  return row != nullptr ? *row : SessionRow{};
-}
 
 bool is_current_session(const Authority& authority, const PendingRenewal& renewal,
                         const SessionRow& row) {
@@ -45,7 +42,9 @@ bool propose_renewal(TimePoint now, const ServiceContext& context, const Request
   PendingRenewal renewal{
       .device = device,
       .session_token = request.session_token(),
-      .session_keys = wire::parse_fixed_field<SessionPublicKeys>(request.public_keys())};
+      .session_keys = wire::parse_fixed_field<SessionPublicKeys>(request.public_keys()),
+      .certified_key = wire::parse_fixed_field<crypto::PublicKey>(request.certified_key()),
+      .login_epoch = request.login_epoch()};
   const bool has_legacy_secret = crypto::are_secrets_equal(
       as_byte_view(request.legacy_secret()), authority.derive_legacy_device_secret(device));
   proto::Command command;
@@ -69,15 +68,16 @@ bool propose_renewal(TimePoint now, const ServiceContext& context, const Request
   return true;
 }
 
-void answer_renewal(const ServiceContext& context, const Requester& requester,
+void answer_renewal(TimePoint now, const ServiceContext& context, const Requester& requester,
                     const PendingRenewal& renewal) {
-  const SessionRow row = read_row(context.state, renewal.device.user);
+  const auto lock = context.state.lock_for_reading();
+  const SessionRow* stored = context.state.get_sessions().find_row(renewal.device.user);
+  const SessionRow row = stored != nullptr ? *stored : SessionRow{};
   if (std::ranges::count(renewal.owner_ids, row.owner_id) == 0) {
     context.sender.send_failure(requester, context.state.get_ownership_error(row));
     return;
   }
-  if (const auto lock = context.state.lock_for_reading();
-      context.state.get_rosters().find_fence(row.user) != nullptr) {
+  if (!context.rosters.request_fence(now, row.user).is_finished) {
     refuse_until_fenced(context, requester, witness::witness_wait);
     return;
   }
@@ -89,17 +89,16 @@ void answer_renewal(const ServiceContext& context, const Requester& requester,
   if (is_current_session(context.authority, renewal, row)) {
     *keys.mutable_session_secret() = as_string_view(
         context.authority.derive_session_secret(generation, {row.user, row.session_id}));
-    // A password change replaces the row's owner_id, but the claims stay the same.
-    SessionRow granted_row = row;
-    granted_row.owner_id =
-        context.authority.derive_owner_id(renewal.device.id, renewal.session_token);
-    const crypto::TicketClaims claims{
-        row.user, Epoch{row.epoch}, renewal.session_keys->exchange_key,
-        renewal.session_keys->signing_key, granted_row.get_login_tag()};
-    wire::Writer ticket;
-    crypto::write_ticket(ticket, crypto::issue_tickets(context.suite, generation.ticket_keys,
-                                                       context.secure_random, {&claims, 1})[0]);
-    *keys.mutable_ticket() = as_string_view(ticket.get_view());
+  }
+  if (const auto claims =
+          renewal.certified_key && renewal.login_epoch == row.epoch
+              ? release_certificate(now, context, row, row.owner_id, *renewal.certified_key)
+              : std::nullopt) {
+    wire::Writer certificate;
+    crypto::write_certificate(certificate,
+                              crypto::issue_certificates(context.suite, generation.ticket_keys,
+                                                         context.secure_random, {&*claims, 1})[0]);
+    *keys.mutable_certificate() = as_string_view(certificate.get_view());
   }
   ++context.statistics.renewal_count;
   context.sender.send_response(requester, response);

@@ -12,7 +12,7 @@ bool propose_renewal(TimePoint now, const ServiceContext& context, const Request
                      UserId user, const crypto::PublicKey& device_key,
                      const proto::Renewal& request);
 
-void answer_renewal(const ServiceContext& context, const Requester& requester,
+void answer_renewal(TimePoint now, const ServiceContext& context, const Requester& requester,
                     const PendingRenewal& renewal);
 
 }  // namespace cedarline::directory

@@ -22,12 +22,15 @@ std::optional<proto::Command> parse_protobuf_command(ByteView bytes) {
 std::size_t parse_commands(wire::Reader reader, std::vector<LogCommand>& commands) {
   std::size_t malformed_count = 0;
   while (reader.get_remaining_size() > 0) {
-    const auto type = reader.read<CommandType>();
-    if (type > CommandType::protobuf) {
+    const auto type_byte = reader.read<std::uint8_t>();
+    const bool has_certificate = (type_byte & certificate_flag) != 0;
+    const auto type = static_cast<CommandType>(type_byte & ~certificate_flag);
+    if (type > CommandType::protobuf || (type == CommandType::protobuf && has_certificate)) {
       return malformed_count + 1;
     }
     if (type != CommandType::protobuf) {
-      if (const SignInCommand command = read_sign_in_command(reader, type); reader.is_valid()) {
+      if (const SignInCommand command = read_sign_in_command(reader, type, has_certificate);
+          reader.is_valid()) {
         commands.emplace_back(command);
         continue;
       }

@@ -4,9 +4,11 @@
 // ignores what is malformed, so a new kind of command needs a new format version.
 #pragma once
 
+#include <optional>
 #include <variant>
 #include <vector>
 
+#include "base/ids.hpp"
 #include "directory/core/log.pb.h"
 #include "protocol/directory/location_hint.hpp"
 #include "wire/protobuf.hpp"
@@ -46,6 +48,15 @@ struct BatchHeader {
 
 enum class CommandType : std::uint8_t { resume, password_sign_in, protobuf };
 
+/// In the type byte of a SignInCommand that has a `certificate`.
+inline constexpr std::uint8_t certificate_flag = 0x80;
+
+struct CertificateRequest {
+  /// Of the certificate that a resume keeps, if it is the row's.
+  std::uint32_t login_epoch = 0;
+  std::uint64_t installation_id = 0;
+};
+
 struct SignInCommand {
   CommandType type{};
   UserId user{};
@@ -58,6 +69,8 @@ struct SignInCommand {
   LogDate command_date;
   /// Only of a password sign-in: as of its challenge. It initializes the user's SessionRow.
   bool has_blocked_users = false;
+  /// Absent in the logs of version 0.2, where every sign-in raises the epoch, without a fence.
+  std::optional<CertificateRequest> certificate;
 };
 
 /// The flags of a password sign-in. Release 0.1 wrote no era.
@@ -65,15 +78,21 @@ inline constexpr std::uint8_t blocked_users_flag = 1;
 inline constexpr std::uint8_t era_flag = 2;
 
 inline void write_command(wire::Writer& writer, const SignInCommand& command) {
-  writer.write(command.type, command.user, command.owner_id, command.session_id, command.condition,
+  const std::uint8_t type =
+      to_underlying(command.type) | (command.certificate ? certificate_flag : 0);
+  writer.write(type, command.user, command.owner_id, command.session_id, command.condition,
                command.hint);
   if (command.type == CommandType::password_sign_in) {
     const std::uint8_t flags = era_flag | (command.has_blocked_users ? blocked_users_flag : 0);
     writer.write(command.command_date.time.count(), flags, command.command_date.era);
   }
+  if (command.certificate) {
+    writer.write(command.certificate->login_epoch, command.certificate->installation_id);
+  }
 }
 
-inline SignInCommand read_sign_in_command(wire::Reader& reader, CommandType type) {
+inline SignInCommand read_sign_in_command(wire::Reader& reader, CommandType type,
+                                          bool has_certificate) {
   SignInCommand command{.type = type,
                         .user = reader.read<UserId>(),
                         .owner_id = reader.read<std::uint64_t>(),
@@ -85,6 +104,9 @@ inline SignInCommand read_sign_in_command(wire::Reader& reader, CommandType type
     const auto flags = reader.read<std::uint8_t>();
     command.has_blocked_users = (flags & blocked_users_flag) != 0;
     command.command_date.era = (flags & era_flag) != 0 ? reader.read<ClockEra>() : 0;
+  }
+  if (has_certificate) {
+    command.certificate = {reader.read<std::uint32_t>(), reader.read<std::uint64_t>()};
   }
   return command;
 }

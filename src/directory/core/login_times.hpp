@@ -14,27 +14,46 @@ class LoginTimes {
  public:
   explicit LoginTimes(KeyValueStore& store) : store_(store) {}
 
-  void record_login(UserId user, const LogDate& date) {
+  /// Without an `installation_id`, as in a log of version 0.2, the stored one is erased.
+  void record_login(UserId user, const LogDate& date, std::uint64_t installation_id) {
     wire::Writer value;
     value.write(format_version, date.time.count());
-    // An entry of release 0.1, which had no eras, must store the same bytes on every replica.
-    if (date.era != 0) {
+    // An entry of an earlier release must store the same bytes on every replica.
+    if (date.era != 0 || installation_id != 0) {
       value.write(date.era);
+    }
+    if (installation_id != 0) {
+      value.write(installation_id);
     }
     store_.put_value(encode_key(user), value.get_view());
   }
 
   std::optional<LogDate> find_date(UserId user) const {
+    const auto login = find_login(user);
+    return login ? std::optional(login->date) : std::nullopt;
+  }
+
+  /// Returns 0 if it is not known.
+  std::uint64_t find_installation_id(UserId user) const {
+    return find_login(user).value_or(Login()).installation_id;
+  }
+
+ private:
+  struct Login {
+    LogDate date;
+    std::uint64_t installation_id = 0;
+  };
+
+  std::optional<Login> find_login(UserId user) const {
     const auto value = store_.get_value(encode_key(user));
     if (!value) {
       return std::nullopt;
     }
     wire::Reader reader = open_versioned_value(*value, "a login time");
     const Duration time(reader.read<Duration::rep>());
-    return LogDate{reader.read<ClockEra>(), time};
+    return Login{{reader.read<ClockEra>(), time}, reader.read<std::uint64_t>()};
   }
 
- private:
   static StoreKey encode_key(UserId user) {
     return encode_store_key(KeyPrefix::login_time, to_underlying(user));
   }

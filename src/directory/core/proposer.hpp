@@ -17,7 +17,7 @@ struct PendingSignIn {
   Requester requester;
   CredentialId session;
   std::uint64_t owner_id = 0;
-  SessionPublicKeys keys;
+  crypto::PublicKey device_key{};
   /// These two are set for a password sign-in.
   std::optional<std::uint64_t> new_device_id;
   ClockEra clock_era = 0;
@@ -26,6 +26,8 @@ struct PendingSignIn {
   std::optional<TimePoint> commit_time;
   /// An entry that was proposed long after that has committed too.
   bool is_commit_confirmed = false;
+  /// Of a resume: the permits that preceded its commit have expired.
+  bool has_awaited_permits = false;
 };
 
 struct PendingRenewal;
@@ -52,6 +54,9 @@ struct PendingSessionRequest {
   bool is_write_withheld = false;
   /// Of a password change, by the limit of wrong old passwords.
   GuessStatus guess_status{};
+  /// Both are 0 unless the session is a restored one, which authenticates as its device.
+  std::uint64_t restored_device_id = 0;
+  std::uint64_t restored_owner_id = 0;
 };
 
 /// The requests that are answered when one log entry has been applied.

@@ -22,7 +22,8 @@ Value read_field(const std::string& field) {
 }
 
 bool is_condition_met(const SessionRow& row, const SignInCommand& command) {
-  if (row.epoch == UINT32_MAX) {
+  // The last value is left for a sign-out.
+  if (row.epoch >= UINT32_MAX - 1) {
     return false;
   }
   return command.type == CommandType::resume
@@ -47,6 +48,10 @@ std::vector<UserId> list_sign_in_users(const ParsedEntry& entry) {
     }
   }
   return users;
+}
+
+std::uint64_t get_installation_id(const SignInCommand& command) {
+  return command.certificate ? command.certificate->installation_id : 0;
 }
 
 void end_session(SessionRow& row) {
@@ -197,17 +202,17 @@ void ReplicatedState::apply_sign_in(const SignInCommand& command, std::uint8_t p
   if (!is_condition_met(row, command)) {
     return;
   }
-  if (is_resume) {
-    row.resume_counter = command.condition;
-  } else {
+  advance_epoch(row, command);
+  if (!is_resume) {
     // The floor voids the challenges of a lost history. Release 0.1 did not apply it.
     row.generation = std::max(row.generation, clock_.get_era() == 0 ? 0 : epoch_floor_) + 1;
     row.owner_id = command.owner_id;
-    row.resume_counter = 0;
-    login_times_.record_login(row.user, command.command_date);
+    login_times_.record_login(row.user, command.command_date, get_installation_id(command));
+  } else if (row.starts_login != 0) {
+    // The login may be one of version 0.2, which stored none.
+    login_times_.record_login(row.user, login_times_.find_date(row.user).value_or(LogDate()),
+                              get_installation_id(command));
   }
-  row.epoch = std::max(row.epoch, epoch_floor_) + 1;
-  rosters_.start_fence(row.user, row.epoch, stored == nullptr);
   row.session_id = command.session_id;
   row.hint = command.hint;
   row.hint_sequence = 0;
@@ -215,11 +220,38 @@ void ReplicatedState::apply_sign_in(const SignInCommand& command, std::uint8_t p
   if (stored != nullptr && stored->session_id != 0 &&
       (stored->hint != LocationHint{} || pool_.get_supernode_count() > 0)) {
     takeovers_.record_takeover(sessions_, *stored, row,
-                               is_resume ? std::optional(proposer_index) : std::nullopt);
+                               is_resume ? std::optional(proposer_index) : std::nullopt,
+                               command.certificate.has_value());
   } else if (stored != nullptr && !is_resume && pool_.get_supernode_count() > 0) {
     takeovers_.record_login_after_sign_out(row);
   }
   sessions_.put_row(row);
+}
+
+void ReplicatedState::raise_login_epoch(SessionRow& row) {
+  const bool is_first_login = row.epoch == 0;
+  row.epoch = std::max(row.epoch, epoch_floor_) + 1;
+  rosters_.start_fence(row.user, row.epoch, is_first_login);
+}
+
+void ReplicatedState::revoke_session(SessionRow& row) {
+  raise_login_epoch(row);
+  end_session(row);
+}
+
+void ReplicatedState::advance_epoch(SessionRow& row, const SignInCommand& command) {
+  const bool is_resume = command.type == CommandType::resume;
+  if (command.certificate) {
+    row.previous_counter = row.resume_counter % (1U << previous_counter_bit_count);
+    row.starts_login = is_resume && command.certificate->login_epoch == row.epoch ? 0 : 1;
+    if (row.starts_login != 0) {
+      raise_login_epoch(row);
+    }
+  } else {
+    // An entry of version 0.2 must write what that version wrote, so it starts no fence.
+    row.epoch = std::max(row.epoch, epoch_floor_) + 1;
+  }
+  row.resume_counter = is_resume ? command.condition : 0;
 }
 
 void ReplicatedState::apply_repeated_sign_in(SessionRow& row, const SignInCommand& command) {
@@ -228,7 +260,8 @@ void ReplicatedState::apply_repeated_sign_in(SessionRow& row, const SignInComman
     const LogDate stored_date =
         login_times_.find_date(row.user).value_or(LogDate{0, Duration::min()});
     if (command.condition == row.generation || command.command_date > stored_date) {
-      login_times_.record_login(row.user, std::max(stored_date, command.command_date));
+      login_times_.record_login(row.user, std::max(stored_date, command.command_date),
+                                get_installation_id(command));
       ++row.generation;
       sessions_.put_row(row);
     }
@@ -259,7 +292,8 @@ void ReplicatedState::apply_command(TimePoint now, const proto::Command& command
     return;
   }
   const SessionRow* stored = sessions_.find_row(user);
-  if (stored == nullptr || stored->session_id != command.session_id()) {
+  if (stored == nullptr || (stored->session_id != command.session_id() &&
+                            !stored->awaits_resume(command.owner_id(), Epoch{command.epoch()}))) {
     return;
   }
   SessionRow row = *stored;
@@ -285,11 +319,15 @@ void ReplicatedState::apply_command(TimePoint now, const proto::Command& command
       break;
     case proto::Command::kSignOut:
       apply_chosen_presence(row, command);
-      end_session(row);
+      command.epoch() != 0 ? revoke_session(row) : end_session(row);
       break;
     case proto::Command::kUpdateHint:
-      if (static_cast<std::uint8_t>(row.hint_sequence - command.sequence()) >= hint_replay_window) {
-        row.hint_sequence = static_cast<std::uint8_t>(command.sequence());
+      // A restored session numbers its updates only from its grant on.
+      if (const bool is_numbered = command.owner_id() == 0;
+          !is_numbered ||
+          static_cast<std::uint8_t>(row.hint_sequence - command.sequence()) >= hint_replay_window) {
+        row.hint_sequence =
+            is_numbered ? static_cast<std::uint8_t>(command.sequence()) : row.hint_sequence;
         if (command.detached_source() != 0) {
           pool_.add_complaints(user, wire::to_address(command.detached_source()),
                                decode_hint(row.hint));
@@ -360,12 +398,15 @@ void ReplicatedState::apply_chosen_presence(SessionRow& row, const proto::Comman
     return;
   }
   proto::AccountAttributes& attributes = account->attributes;
+  const std::uint32_t process_counter = get_process_counter(Epoch{command.epoch()});
   if (attributes.presence_epoch() == row.epoch &&
+      attributes.presence_process_counter() == process_counter &&
       attributes.presence_sequence() >= command.sequence()) {
     return;
   }
   attributes.set_chosen_presence(command.chosen_presence());
   attributes.set_presence_epoch(row.epoch);
+  attributes.set_presence_process_counter(process_counter);
   attributes.set_presence_sequence(command.sequence());
   row.chosen_presence = command.chosen_presence();
   accounts_.put_account(row.user, *account);

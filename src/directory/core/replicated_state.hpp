@@ -67,12 +67,14 @@ class ReplicatedState {
   const LogClock& get_clock() const { return clock_; }
   Duration get_log_time(TimePoint now) const { return clock_.get_time(now); }
 
-  /// Returns the error for a device that does not own the user's row, which has `epoch`. If nobody
-  /// has signed in since `restore` or `recover`, the device's login may be among what was lost,
-  /// so the device compares `epoch` with that of its last grant.
+  /// Returns the error for a device that does not own the user's row. If nobody has logged in since
+  /// `restore` or `recover`, the device's login may be among what was lost, so the device compares
+  /// the last login with its own. The caller holds the lock for reading.
   Failure get_ownership_error(const SessionRow& row) const {
-    return {.code = row.epoch > epoch_floor_ ? ErrorCode::superseded : ErrorCode::not_signed_in,
-            .stored_epoch = row.epoch,
+    const std::uint32_t epoch = get_login_epoch(row.get_epoch());
+    return {.code = epoch > epoch_floor_ ? ErrorCode::superseded : ErrorCode::not_signed_in,
+            .stored_epoch = epoch,
+            .installation_id = login_times_.find_installation_id(row.user),
             .login_tag = row.get_login_tag()};
   }
 
@@ -83,6 +85,11 @@ class ReplicatedState {
  private:
   void advance_clocks(TimePoint now, const BatchHeader& header);
   void apply_sign_in(const SignInCommand& command, std::uint8_t proposer_index);
+  /// The one place where a login epoch rises, which revokes every earlier certificate.
+  void raise_login_epoch(SessionRow& row);
+  /// Ends the login, and leaves the user without a session.
+  void revoke_session(SessionRow& row);
+  void advance_epoch(SessionRow& row, const SignInCommand& command);
   void apply_repeated_sign_in(SessionRow& row, const SignInCommand& command);
   void apply_command(TimePoint now, const proto::Command& command);
   void apply_roster_command(const proto::RosterCommand& command);

@@ -26,10 +26,10 @@ void add_addresses(google::protobuf::RepeatedField<std::uint64_t>& field,
 
 /// Returns whether `row` proves that an ended session's last write was never applied.
 bool is_write_unapplied(const SessionRow& row, const Request& request) {
-  if (row.epoch == request.epoch()) {
+  if (row.get_epoch() == Epoch{request.epoch()}) {
     return row.write_sequence < request.sequence();
   }
-  return row.epoch == request.epoch() + 1 &&
+  return row.follows_session(Epoch{request.epoch()}) &&
          row.previous_write_sequence != static_cast<std::uint8_t>(request.sequence());
 }
 
@@ -90,7 +90,10 @@ void SessionService::handle_telemetry_report(TimePoint now, const PendingSession
 
 const KeyedRateLimiter* SessionService::apply_rate_limits(TimePoint now,
                                                           const PendingSessionRequest& pending) {
-  const std::uint64_t key = hash_integers(pending.session.id, pending.requester.source.address.ip);
+  // A restored session chooses the keys that its id is derived from.
+  const std::uint64_t key = hash_integers(
+      pending.restored_device_id != 0 ? pending.restored_device_id : pending.session.id,
+      pending.requester.source.address.ip);
   if (!limiters_.requests.try_consume(now, key)) {
     return &limiters_.requests;
   }
@@ -179,6 +182,10 @@ proto::Command SessionService::build_command(TimePoint now,
   command.set_user(to_underlying(pending.session.user));
   command.set_session_id(pending.session.id);
   command.set_sequence(request.sequence());
+  command.set_owner_id(pending.restored_owner_id);
+  if (pending.restored_owner_id != 0 || request.has_sign_out() || request.has_store_presence()) {
+    command.set_epoch(request.epoch());
+  }
   switch (request.operation_case()) {
     case Request::kChangeLists:
       command.mutable_change_lists();
@@ -299,7 +306,9 @@ void SessionService::answer_request(TimePoint now, const PendingSessionRequest& 
   const SessionRow* row = context_.state.get_sessions().find_row(pending.session.user);
   if (request.has_sign_out()) {
     context_.sender.send_response(pending.requester, {});
-  } else if (row == nullptr || row->epoch < request.epoch()) {
+  } else if (pending.restored_owner_id != 0) {
+    answer_restored_request(now, pending, row != nullptr ? *row : SessionRow{});
+  } else if (row == nullptr || row->get_epoch() < Epoch{request.epoch()}) {
     // The state was restored from a backup that is older than the session.
     context_.sender.send_failure(pending.requester, {ErrorCode::not_signed_in});
   } else if (row->session_id != pending.session.id) {
@@ -315,7 +324,28 @@ void SessionService::answer_request(TimePoint now, const PendingSessionRequest& 
     context_.sender.send_failure(
         pending.requester, {row->write_sequence > request.sequence() ? ErrorCode::outcome_unknown
                                                                      : ErrorCode::unknown_user});
-  } else if (const Outcome outcome = evaluate_request(now, pending, *row)) {
+  } else {
+    send_outcome(pending, evaluate_request(now, pending, *row));
+  }
+}
+
+// The refusals are those of the session's resume.
+void SessionService::answer_restored_request(TimePoint now, const PendingSessionRequest& pending,
+                                             const SessionRow& row) {
+  const Epoch epoch{pending.request.epoch()};
+  if (row.owner_id != pending.restored_owner_id) {
+    context_.sender.send_failure(pending.requester, context_.state.get_ownership_error(row));
+  } else if (row.awaits_resume(pending.restored_owner_id, epoch) ||
+             (row.session_id == pending.session.id && row.get_epoch() == epoch)) {
+    send_outcome(pending, evaluate_request(now, pending, row));
+  } else {
+    context_.sender.send_failure(pending.requester, {ErrorCode::stale_state});
+  }
+}
+
+void SessionService::send_outcome(const PendingSessionRequest& pending,
+                                  const Outcome& outcome) const {
+  if (outcome) {
     context_.sender.send_response(pending.requester, *outcome);
   } else {
     context_.sender.send_failure(pending.requester, outcome.error());
@@ -360,7 +390,7 @@ SessionService::Outcome SessionService::evaluate_request(TimePoint now,
       describe_last_loss(context_.state.get_version_offsets(), response);
       if (const SessionRow* party =
               context_.state.get_sessions().find_row(UserId{request.validate_session()})) {
-        response.set_epoch(party->epoch);
+        response.set_epoch(to_underlying(party->get_epoch()));
         response.set_is_resumed(party->resume_counter != 0);
       }
       return response;
@@ -444,8 +474,8 @@ proto::Response SessionService::evaluate_permit(const SessionRow& callee,
                                                 const proto::PermitRequest& request) const {
   proto::Response response;
   const SessionRow* caller = context_.state.get_sessions().find_row(UserId{request.caller()});
-  response.set_epoch(caller != nullptr ? caller->epoch : 0);
-  if (caller == nullptr || caller->session_id == 0 || caller->epoch != request.caller_epoch()) {
+  response.set_epoch(caller != nullptr ? to_underlying(caller->get_epoch()) : 0);
+  if (caller == nullptr || !caller->accepts_epoch(Epoch{request.caller_epoch()})) {
     response.set_verdict(proto::CALLER_SUPERSEDED);
     response.set_is_resumed(caller != nullptr && caller->resume_counter != 0);
   } else if (has_blocked(callee, caller->user)) {
@@ -469,7 +499,7 @@ SessionService::Outcome SessionService::find_location(UserId caller, UserId user
     if (has_blocked(*row, caller)) {
       response.set_verdict(proto::CALLER_BLOCKED);
     }
-    response.set_epoch(row->epoch);
+    response.set_epoch(to_underlying(row->get_epoch()));
     add_addresses(*response.mutable_pool()->mutable_supernodes(), decode_hint(row->hint));
   } else if (!context_.state.get_accounts().find_account(user)) {
     return tl::unexpected(Failure{ErrorCode::unknown_user});

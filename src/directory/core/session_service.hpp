@@ -41,6 +41,9 @@ class SessionService {
   bool has_outdated_offset(UserId user) const;
   proto::VerifierChange build_verifier_change(const proto::PasswordChange& change) const;
 
+  void answer_restored_request(TimePoint now, const PendingSessionRequest& pending,
+                               const SessionRow& row);
+  void send_outcome(const PendingSessionRequest& pending, const Outcome& outcome) const;
   /// `row` is the requester's, whose session is current.
   Outcome evaluate_request(TimePoint now, const PendingSessionRequest& pending,
                            const SessionRow& row);

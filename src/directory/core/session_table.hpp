@@ -17,6 +17,8 @@ constexpr crypto::LoginTag derive_login_tag(std::uint64_t owner_id) {
   return crypto::LoginTag{static_cast<std::uint32_t>(owner_id) | (1U << 31)};
 }
 
+inline constexpr int previous_counter_bit_count = 31 - process_counter_bit_count;
+
 /// Everything that a resume reads and writes, in one cache line.
 struct alignas(64) SessionRow {
   UserId user{};
@@ -24,10 +26,16 @@ struct alignas(64) SessionRow {
   std::uint64_t owner_id = 0;
   /// Identifies the current session; 0 after a sign-out.
   std::uint64_t session_id = 0;
+  /// The login epoch. Only ReplicatedState::raise_login_epoch changes it.
   std::uint32_t epoch = 0;
   /// Advances with each password sign-in and password change.
   std::uint32_t generation = 0;
-  std::uint32_t resume_counter = 0;
+  /// The process counter of the current session.
+  std::uint32_t resume_counter : process_counter_bit_count = 0;
+  /// The low bits of the previous session's resume_counter.
+  std::uint32_t previous_counter : previous_counter_bit_count = 0;
+  /// Whether the previous session had another login epoch.
+  std::uint32_t starts_login : 1 = 0;
   /// Of the session's last applied write.
   std::uint32_t write_sequence = 0;
   /// A copy of Account::list_version.
@@ -41,6 +49,30 @@ struct alignas(64) SessionRow {
   std::uint8_t hint_sequence = 0;
   /// The low byte of the previous session's write_sequence.
   std::uint8_t previous_write_sequence = 0;
+
+  /// Returns the epoch of the last session. A revocation has raised `epoch` past its login.
+  Epoch get_epoch() const {
+    return make_epoch(session_id == 0 && epoch > 0 ? epoch - 1 : epoch, resume_counter);
+  }
+
+  /// Returns whether a process with `session_epoch` is the current one, or may resume after it.
+  bool accepts_epoch(Epoch session_epoch) const {
+    return session_id != 0 && get_login_epoch(session_epoch) == epoch &&
+           session_epoch >= get_epoch();
+  }
+
+  /// Returns whether the owner has started a process with `session_epoch`, which has not resumed.
+  bool awaits_resume(std::uint64_t device_owner_id, Epoch session_epoch) const {
+    return owner_id == device_owner_id && accepts_epoch(session_epoch) &&
+           session_epoch != get_epoch();
+  }
+
+  /// Returns whether the current session has directly replaced the one with `session_epoch`.
+  bool follows_session(Epoch session_epoch) const {
+    return get_login_epoch(session_epoch) + starts_login == get_login_epoch(get_epoch()) &&
+           get_process_counter(session_epoch) % (1U << previous_counter_bit_count) ==
+               previous_counter;
+  }
 
   crypto::LoginTag get_login_tag() const {
     return resume_counter != 0 ? crypto::make_resume_tag(generation) : derive_login_tag(owner_id);

@@ -1,6 +1,7 @@
 #include "directory/core/sign_in_service.hpp"
 
 #include "crypto/user_name.hpp"
+#include "directory/core/certificate_release.hpp"
 #include "directory/core/fence_gate.hpp"
 #include "directory/core/key_renewal.hpp"
 #include "directory/core/login_order.hpp"
@@ -29,10 +30,11 @@ std::optional<proto::Command> build_migration(const crypto::Suite& suite, UserId
   return command;
 }
 
-/// The sums of two different floors and their versions can be equal, so the first session after a
-/// loss is told to read its lists.
-std::uint32_t get_granted_list_version(const SessionRow& row, std::uint32_t offset) {
-  return offset != 0 && row.epoch == offset + 1 ? 0 : offset + row.list_version;
+bool is_replacement(const ReplicatedState& state, const SignInCommand& resume) {
+  const auto lock = state.lock_for_reading();
+  const SessionRow* row = state.get_sessions().find_row(resume.user);
+  return row != nullptr && row->owner_id == resume.owner_id &&
+         row->resume_counter < resume.condition && row->epoch != resume.certificate->login_epoch;
 }
 
 Epoch find_presence_epoch(const ReplicatedState& state, const SessionRow& row) {
@@ -41,7 +43,9 @@ Epoch find_presence_epoch(const ReplicatedState& state, const SessionRow& row) {
   }
   const auto lock = state.lock_for_reading();
   const auto account = state.get_accounts().find_account(row.user);
-  return Epoch{account ? account->attributes.presence_epoch() : 0};
+  return account ? make_epoch(account->attributes.presence_epoch(),
+                              account->attributes.presence_process_counter())
+                 : Epoch{};
 }
 
 }  // namespace
@@ -55,26 +59,49 @@ SignInCommand SignInService::prepare_resume(const CredentialId& device,
       .user = device.user,
       .owner_id = owner_id,
       .session_id = context_.authority.derive_session_id(owner_id, request.counter, request.keys),
-      .condition = static_cast<std::uint32_t>(request.counter)};
+      .condition = request.counter,
+      .certificate = {{request.login_epoch, request.installation_id}}};
+}
+
+void SignInService::propose_resume(TimePoint now, const Requester& requester,
+                                   const SignInCommand& command, const ResumeRequest& request) {
+  if (is_replacement(context_.state, command) &&
+      try_refuse_replacement(now, context_, requester, command.user)) {
+    return;
+  }
+  std::array<Address, attachments_max> supernodes;
+  std::ranges::transform(request.proposed_supernodes, supernodes.begin(), wire::to_address);
+  // The resume erases the user's calls from the TakeoverTable.
+  std::optional<proto::Command> call;
+  if (request.call_party != UserId{}) {
+    call.emplace().mutable_record_call();
+    call->set_user(to_underlying(command.user));
+    call->set_session_id(command.session_id);
+    call->set_call_party(to_underlying(request.call_party));
+  }
+  propose_sign_in(now, requester, command, request.device_key, std::nullopt, supernodes, call);
 }
 
 void SignInService::propose_sign_in(TimePoint now, const Requester& requester,
-                                    SignInCommand command, const SessionPublicKeys& keys,
+                                    SignInCommand command, const crypto::PublicKey& device_key,
                                     std::optional<std::uint64_t> new_device_id,
                                     std::span<const Address> proposed_supernodes,
-                                    const std::optional<proto::Command>& migration) {
+                                    const std::optional<proto::Command>& other_command) {
   AddressSample supernodes = context_.sample_supernodes(proposed_supernodes);
   command.hint = encode_hint(supernodes);
   wire::Writer commands;
-  if (migration) {
-    write_command(commands, *migration);
+  if (other_command && new_device_id) {
+    write_command(commands, *other_command);
   }
   write_command(commands, command);
+  if (other_command && !new_device_id) {
+    write_command(commands, *other_command);
+  }
   context_.proposer.add_request(now, commands.get_view(), context_.front_end_index,
                                 PendingSignIn{.requester = requester,
                                               .session = {command.user, command.session_id},
                                               .owner_id = command.owner_id,
-                                              .keys = keys,
+                                              .device_key = device_key,
                                               .new_device_id = new_device_id,
                                               .clock_era = command.command_date.era,
                                               .supernodes = std::move(supernodes)});
@@ -141,7 +168,8 @@ bool SignInService::handle_password_sign_in(TimePoint now, const Requester& requ
                                             const proto::PasswordSignIn& request) {
   const auto proof = wire::parse_fixed_field<PasswordProof>(request.proof());
   const auto keys = wire::parse_fixed_field<SessionPublicKeys>(request.public_keys());
-  if (!proof || !keys) {
+  const auto device_key = wire::parse_fixed_field<crypto::PublicKey>(request.device_key());
+  if (!proof || !keys || !device_key) {
     return false;
   }
   const std::uint32_t epoch_floor = context_.state.get_epoch_floor();
@@ -191,15 +219,16 @@ bool SignInService::handle_password_sign_in(TimePoint now, const Requester& requ
                    .session_id = context_.authority.derive_session_id(owner_id, 0, *keys),
                    .condition = generation,
                    .command_date = date,
-                   .has_blocked_users = has_blocked_users},
-                  *keys, device.id, decode_hint(as_byte_view(request.challenge().supernodes())),
-                  migration);
+                   .has_blocked_users = has_blocked_users,
+                   .certificate = {{.installation_id = request.installation_id()}}},
+                  *device_key, device.id,
+                  decode_hint(as_byte_view(request.challenge().supernodes())), migration);
   return true;
 }
 
 void SignInService::answer_account_request(TimePoint now, const PendingAccountRequest& pending) {
   if (pending.renewal) {
-    answer_renewal(context_, pending.requester, *pending.renewal);
+    answer_renewal(now, context_, pending.requester, *pending.renewal);
     return;
   }
   const auto lock = context_.state.lock_for_reading();
@@ -295,21 +324,28 @@ std::vector<SignInService::GrantedSignIn> SignInService::select_granted(
       continue;
     }
     const TimePoint permit_expiry = context_.state.get_permits().get_expiry(row->user);
-    if (row->epoch > 1 && permit_expiry > now) {
+    if (row->get_epoch() > make_epoch(1) && permit_expiry > now && !sign_in.has_awaited_permits) {
       ++context_.statistics.permit_wait_count;
+      // A restored session gets permits before its grant, and they must not postpone it.
+      sign_in.has_awaited_permits = !sign_in.new_device_id;
       deferred_sign_ins_.emplace(permit_expiry, std::move(sign_in));
       continue;
     }
-    if (!fence.is_finished) {
-      deferred_sign_ins_.emplace(now + fence_poll_interval, std::move(sign_in));
+    const auto claims =
+        release_certificate(now, context_, *row, sign_in.owner_id, sign_in.device_key);
+    if (!claims) {
+      // With a finished fence, it is a late copy that a password change has overtaken.
+      if (!fence.is_finished) {
+        deferred_sign_ins_.emplace(now + fence_poll_interval, std::move(sign_in));
+      }
       continue;
     }
     // If this replica alone knew of the takeover, its failure would leave a call of the replaced
     // session running. So a supernode has the news before the grant, or else a majority.
     if (sign_in.is_commit_confirmed || context_.state.get_pool().get_supernode_count() == 0 ||
         !context_.notifier.has_unacknowledged_lookup(
-            {row->user, row->epoch, row->get_login_tag()})) {
-      granted.emplace_back(&sign_in, *row);
+            {row->user, row->get_epoch(), row->get_login_tag()})) {
+      granted.push_back({&sign_in, *row, *claims});
     } else if (now < *sign_in.commit_time + notice_wait_max) {
       deferred_sign_ins_.emplace(now + notice_poll_interval, std::move(sign_in));
     } else {
@@ -325,31 +361,32 @@ void SignInService::answer_sign_ins(TimePoint now, std::vector<PendingSignIn> si
   for (auto first = granted.begin(); first != granted.end();) {
     const auto last = std::partition(
         first, granted.end(),
-        [generation = first->first->requester.generation](const GrantedSignIn& other) {
-          return other.first->requester.generation == generation;
+        [generation = first->sign_in->requester.generation](const GrantedSignIn& other) {
+          return other.sign_in->requester.generation == generation;
         });
     send_grants({std::exchange(first, last), last});
   }
 }
 
 void SignInService::send_grants(std::span<const GrantedSignIn> granted) {
-  const KeyGeneration& generation = *granted.front().first->requester.generation;
-  std::vector<crypto::TicketClaims> claims;
+  const KeyGeneration& generation = *granted.front().sign_in->requester.generation;
+  std::vector<crypto::CertificateClaims> claims;
   claims.reserve(granted.size());
-  for (const auto& [sign_in, row] : granted) {
-    claims.push_back({row.user, Epoch{row.epoch}, sign_in->keys.exchange_key,
-                      sign_in->keys.signing_key, row.get_login_tag()});
-  }
+  std::ranges::transform(granted, std::back_inserter(claims), &GrantedSignIn::claims);
   const std::uint32_t version_offset = context_.state.get_version_offsets().latest;
   const std::uint32_t supernode_count = context_.count_supernodes();
-  const auto tickets =
-      crypto::issue_tickets(context_.suite, generation.ticket_keys, context_.secure_random, claims);
+  const auto certificates = crypto::issue_certificates(context_.suite, generation.ticket_keys,
+                                                       context_.secure_random, claims);
   for (std::size_t index = 0; index < granted.size(); ++index) {
-    const auto& [sign_in, row] = granted[index];
-    SignInGrant grant{.ticket = tickets[index],
+    const PendingSignIn* sign_in = granted[index].sign_in;
+    const SessionRow& row = granted[index].row;
+    SignInGrant grant{.certificate = certificates[index],
+                      .epoch = row.get_epoch(),
+                      .login_tag = row.get_login_tag(),
                       .session = {row.session_id, context_.authority.derive_session_secret(
                                                       generation, sign_in->session)},
-                      .list_version = get_granted_list_version(row, version_offset),
+                      .list_version = version_offset + row.list_version,
+                      .epoch_floor = version_offset,
                       .supernode_count = supernode_count,
                       .supernodes = decode_hint(row.hint),
                       .key_id = generation.id,
@@ -379,7 +416,8 @@ void SignInService::handle_timeout(TimePoint now) {
     const auto lock = context_.state.lock_for_reading();
     // A later permit is of a later session, or of this one, which then has its grant already.
     // Dropping the request bounds its age; a client that still waits retransmits.
-    if (context_.state.get_permits().get_expiry(node.mapped().session.user) <= now) {
+    if (node.mapped().has_awaited_permits ||
+        context_.state.get_permits().get_expiry(node.mapped().session.user) <= now) {
       sign_ins.push_back(std::move(node.mapped()));
     }
   }

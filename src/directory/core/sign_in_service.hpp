@@ -16,10 +16,8 @@ class SignInService {
 
   /// Returns the command without its hint. Its session_id identifies the resume for admission.
   SignInCommand prepare_resume(const CredentialId& device, const ResumeRequest& request) const;
-  void propose_sign_in(TimePoint now, const Requester& requester, SignInCommand command,
-                       const SessionPublicKeys& keys, std::optional<std::uint64_t> new_device_id,
-                       std::span<const Address> proposed_supernodes,
-                       const std::optional<proto::Command>& migration = {});
+  void propose_resume(TimePoint now, const Requester& requester, const SignInCommand& command,
+                      const ResumeRequest& request);
 
   /// Returns false if the request is malformed.
   bool handle_password_request(TimePoint now, const Requester& requester,
@@ -35,7 +33,18 @@ class SignInService {
   }
 
  private:
-  using GrantedSignIn = std::pair<const PendingSignIn*, SessionRow>;
+  struct GrantedSignIn {
+    const PendingSignIn* sign_in;
+    SessionRow row;
+    crypto::CertificateClaims claims;
+  };
+
+  /// `other_command` precedes a password sign-in in the log, and follows a resume.
+  void propose_sign_in(TimePoint now, const Requester& requester, SignInCommand command,
+                       const crypto::PublicKey& device_key,
+                       std::optional<std::uint64_t> new_device_id,
+                       std::span<const Address> proposed_supernodes,
+                       const std::optional<proto::Command>& other_command);
 
   /// Answers the superseded sign-ins and defers those that must wait for a permit or a notice.
   std::vector<GrantedSignIn> select_granted(TimePoint now, std::vector<PendingSignIn>& sign_ins);

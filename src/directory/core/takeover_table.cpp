@@ -9,7 +9,7 @@ namespace {
 /// of those that took their places before it rang.
 constexpr std::size_t parties_max = 64;
 
-enum class ItemType : std::uint8_t { call, takeover };
+enum class ItemType : std::uint8_t { call, login_epoch_takeover, takeover };
 
 }  // namespace
 
@@ -23,7 +23,7 @@ TakeoverTable::TakeoverTable(KeyValueStore& store, const SessionTable& sessions)
   // The tag is not stored. If a later session exists, its own notice has one.
   for (Takeover& takeover : takeovers_) {
     if (const SessionRow* row = sessions.find_row(takeover.session.user);
-        row != nullptr && row->epoch == takeover.session.epoch) {
+        row != nullptr && row->get_epoch() == takeover.session.epoch) {
       takeover.session.login_tag = row->get_login_tag();
     }
   }
@@ -39,8 +39,9 @@ void TakeoverTable::load_record(ByteView value) {
       current_.add_party(user, party);
     } else {
       erase_call(user, party);
-      takeovers_.push_back(
-          {{user, reader.read<std::uint32_t>()}, party, reader.read<LocationHint>()});
+      const Epoch epoch = type == ItemType::takeover ? reader.read<Epoch>()
+                                                     : make_epoch(reader.read<std::uint32_t>());
+      takeovers_.push_back({{user, epoch}, party, reader.read<LocationHint>()});
     }
   }
   check_stored_value(reader.is_valid(), "a takeover record");
@@ -102,8 +103,9 @@ std::vector<UserId> TakeoverTable::list_parties(UserId user) const {
 
 void TakeoverTable::record_takeover(const SessionTable& sessions, const SessionRow& replaced,
                                     const SessionRow& row,
-                                    std::optional<std::uint8_t> resume_proposer_index) {
-  const NewSession session{row.user, row.epoch, row.get_login_tag()};
+                                    std::optional<std::uint8_t> resume_proposer_index,
+                                    bool has_certificate) {
+  const NewSession session{row.user, row.get_epoch(), row.get_login_tag()};
   const std::vector<UserId> parties = list_parties(replaced.user);
   if (resume_proposer_index && parties.empty()) {
     // The new hint is a fresh sample of the pool.
@@ -115,12 +117,14 @@ void TakeoverTable::record_takeover(const SessionTable& sessions, const SessionR
   add_stored_takeover({.session = session,
                        .recipient = replaced.user,
                        .hint = replaced.hint,
-                       .has_parties = !parties.empty()});
+                       .has_parties = !parties.empty()},
+                      has_certificate);
   for (const UserId party : parties) {
     if (const SessionRow* other = sessions.find_row(party);
         other != nullptr && other->session_id != 0) {
       add_stored_takeover(
-          {.session = session, .recipient = party, .hint = other->hint, .has_parties = true});
+          {.session = session, .recipient = party, .hint = other->hint, .has_parties = true},
+          has_certificate);
     }
     // This notice ends the call, so each request causes at most one, however many sign-ins follow.
     erase_call(replaced.user, party);
@@ -130,20 +134,27 @@ void TakeoverTable::record_takeover(const SessionTable& sessions, const SessionR
 // It is not stored: a replica that applies a log entry of version 0.2 must write what 0.2 wrote.
 void TakeoverTable::record_login_after_sign_out(const SessionRow& row) {
   takeovers_.push_back(
-      {.session = {row.user, row.epoch, row.get_login_tag()}, .recipient = row.user});
+      {.session = {row.user, row.get_epoch(), row.get_login_tag()}, .recipient = row.user});
 }
 
 void TakeoverTable::record_witnessed_party(const SessionRow& row, const SessionRow& party) {
-  add_stored_takeover({.session = {row.user, row.epoch, row.get_login_tag()},
+  add_stored_takeover({.session = {row.user, row.get_epoch(), row.get_login_tag()},
                        .recipient = party.user,
                        .hint = party.hint,
-                       .has_parties = true});
+                       .has_parties = true},
+                      /*has_certificate=*/true);
 }
 
-void TakeoverTable::add_stored_takeover(const Takeover& takeover) {
+void TakeoverTable::add_stored_takeover(const Takeover& takeover, bool has_certificate) {
   takeovers_.push_back(takeover);
-  append_values(unwritten_items_, ItemType::takeover, takeover.session.user, takeover.recipient,
-                takeover.session.epoch, takeover.hint);
+  const NewSession& session = takeover.session;
+  if (has_certificate) {
+    append_values(unwritten_items_, ItemType::takeover, session.user, takeover.recipient,
+                  session.epoch, takeover.hint);
+  } else {
+    append_values(unwritten_items_, ItemType::login_epoch_takeover, session.user,
+                  takeover.recipient, get_login_epoch(session.epoch), takeover.hint);
+  }
 }
 
 void TakeoverTable::start_period() {

@@ -40,8 +40,10 @@ class TakeoverTable {
   TakeoverTable(KeyValueStore& store, const SessionTable& sessions);
 
   void record_call(UserId user, UserId party);
+  /// `has_certificate` is false for a command of version 0.2, whose items have no process counter.
   void record_takeover(const SessionTable& sessions, const SessionRow& replaced,
-                       const SessionRow& row, std::optional<std::uint8_t> resume_proposer_index);
+                       const SessionRow& row, std::optional<std::uint8_t> resume_proposer_index,
+                       bool has_certificate);
   /// The tickets of earlier sessions outlast a sign-out, so the presence index needs this notice.
   void record_login_after_sign_out(const SessionRow& row);
   /// Witnesses have named `party` as that of a session that `row` has replaced.
@@ -70,7 +72,7 @@ class TakeoverTable {
   /// Those that `user` has named come first.
   std::vector<UserId> list_parties(UserId user) const;
   void erase_call(UserId user, UserId party);
-  void add_stored_takeover(const Takeover& takeover);
+  void add_stored_takeover(const Takeover& takeover, bool has_certificate);
 
   KeyValueStore& store_;
   Period current_;

@@ -43,21 +43,23 @@ void check_list_version(const LoadUser& user, std::uint32_t list_version) {
 }
 
 void accept_grant(LoadUser& user, const directory::SignInGrant& grant) {
-  const std::uint64_t epoch = to_underlying(grant.ticket.claims.epoch);
-  if (user.epoch != 0) {
-    check_range("epoch", epoch, user.epoch + 1, user.epoch_uncertainty - 1);
+  check_range("the process counter", get_process_counter(grant.epoch),
+              grant.device ? 0 : user.resume_counter);
+  if (user.epoch != Epoch{}) {
+    check_range("the login epoch", get_login_epoch(grant.epoch),
+                get_login_epoch(user.epoch) + (grant.device ? 1 : 0),
+                grant.device ? user.epoch_uncertainty - 1 : 0);
     check_list_version(user, grant.list_version);
   }
   if (grant.device) {
     user.device = *grant.device;
   }
   user.session = grant.session;
-  user.epoch = epoch;
+  user.epoch = grant.epoch;
   user.write_sequence = 0;
   user.list_version = grant.list_version;
   user.epoch_uncertainty = 0;
-  // The first grant after a restore names no version.
-  user.list_version_uncertainty = grant.list_version == 0 && epoch > 1 ? INT32_MAX : 0;
+  user.list_version_uncertainty = 0;
 }
 
 void set_busy(const Operation& operation, bool is_busy) {
@@ -155,7 +157,7 @@ void UserOperations::handle_plaintext(const Operation& operation, ByteView plain
 void UserOperations::send_session_request(const Operation& operation, proto::SessionRequest request,
                                           ResponseHandler handle_response) {
   const LoadUser& user = *operation.user;
-  request.set_epoch(user.epoch);
+  request.set_epoch(to_underlying(user.epoch));
   send_request(operation,
                {.key = {directory::DatagramType::session_request,
                         directory::CredentialId{user.id, user.session.id}, user.session.secret},
@@ -168,14 +170,17 @@ void UserOperations::send_session_request(const Operation& operation, proto::Ses
 
 void UserOperations::send_resume(const Operation& operation) {
   LoadUser& user = *operation.user;
-  const directory::ResumeRequest request{.resume_token = derive_resume_token(suite_, user.id),
-                                         .counter = ++user.resume_counter,
-                                         .keys = draw_session_keys()};
+  const directory::ResumeRequest request{
+      .resume_token = derive_resume_token(suite_, user.id),
+      .counter = ++user.resume_counter,
+      .login_epoch = get_login_epoch(user.epoch),
+      .keys = draw_session_keys(),
+      .device_key = random_.draw_bytes<sizeof(crypto::PublicKey)>()};
   send_sign_in(operation,
                {.key = {directory::DatagramType::resume_request,
                         directory::CredentialId{user.id, user.device.id}, user.device.secret},
                 .plaintext = to_bytes(wire::Writer().write(request).get_view())},
-               request.keys);
+               request.device_key);
 }
 
 void UserOperations::request_challenge(const Operation& operation) {
@@ -212,48 +217,55 @@ void UserOperations::send_password(const Operation& operation, const directory::
   const directory::SessionPublicKeys keys = draw_session_keys();
   request.mutable_sign_in()->set_proof(proof.data(), proof.size());
   request.mutable_sign_in()->set_public_keys(&keys, sizeof(keys));
+  const auto device_key = random_.draw_bytes<sizeof(crypto::PublicKey)>();
+  request.mutable_sign_in()->set_device_key(device_key.data(), device_key.size());
   *request.mutable_sign_in()->mutable_challenge() = challenge;
   user.device.id = 0;
   send_sign_in(operation,
-               {.key = key, .plaintext = wire::serialize_message(request), .token = *token}, keys);
+               {.key = key, .plaintext = wire::serialize_message(request), .token = *token},
+               device_key);
 }
 
 void UserOperations::send_sign_in(const Operation& operation, LoadRequest request,
-                                  const directory::SessionPublicKeys& keys) {
+                                  const crypto::PublicKey& device_key) {
   LoadUser& user = *operation.user;
   user.session.id = 0;
   ++user.epoch_uncertainty;
   request.reply_size_max = directory::grant_reply_size_max;
-  send_request(operation, std::move(request), [this, &user, keys](ByteView body) {
+  send_request(operation, std::move(request), [this, &user, device_key](ByteView body) {
     const auto grant = directory::parse_grant(body);
     check_answer(grant.has_value(), "the grant is malformed");
-    check_grant(user, *grant, keys);
+    check_answer(grant->certificate.claims.device_key == device_key,
+                 "the certificate names another key");
+    check_grant(user, *grant);
     return true;
   });
 }
 
-void UserOperations::check_grant(LoadUser& user, const directory::SignInGrant& grant,
-                                 const directory::SessionPublicKeys& keys) {
+void UserOperations::check_grant(LoadUser& user, const directory::SignInGrant& grant) {
   check_answer(grant.device.has_value() == (user.device.id == 0),
                "only the grant of a password sign-in has a device");
-  const crypto::TicketClaims& claims = grant.ticket.claims;
-  check_answer(claims == crypto::TicketClaims{user.id, claims.epoch, keys.exchange_key,
-                                              keys.signing_key, claims.login_tag},
-               "the ticket names another user or other keys");
-  check_answer(verify_ticket(grant.ticket), "the ticket's signature is invalid");
+  const crypto::CertificateClaims& claims = grant.certificate.claims;
+  check_answer(claims.user == user.id && claims.login_epoch == get_login_epoch(grant.epoch),
+               "the certificate names another login");
+  check_answer(verify_certificate(grant.certificate), "the certificate's signature is invalid");
   accept_grant(user, grant);
 }
 
 void UserOperations::start_client(const Operation& operation) {
   LoadUser& user = *operation.user;
-  const directory::SessionPublicKeys keys = draw_session_keys();
   user.session.id = 0;
   ++user.epoch_uncertainty;
-  clients_.start_resume({format_user_name(user.index), user.device, user.resume_counter++}, keys,
-                        [this, operation, keys](const directory::SignInGrant* grant) {
+  clients_.start_resume({.user_name = format_user_name(user.index),
+                         .device = user.device,
+                         .resume_counter = user.resume_counter++,
+                         .epoch = user.epoch,
+                         .certificate = peer::StoredCertificate()},
+                        draw_session_keys(),
+                        [this, operation](const directory::SignInGrant* grant) {
                           try {
                             check_answer(grant != nullptr, "the resume was refused for good");
-                            check_grant(*operation.user, *grant, keys);
+                            check_grant(*operation.user, *grant);
                             finish_operation(operation, OperationOutcome::succeeded);
                           } catch (const WrongAnswer& error) {
                             finish_operation(operation, OperationOutcome::wrong, error.what());
@@ -292,7 +304,7 @@ void UserOperations::request_permit(const Operation& operation) {
   const LoadUser& caller = *operation.caller;
   proto::SessionRequest request;
   request.mutable_get_permit()->set_caller(to_underlying(caller.id));
-  request.mutable_get_permit()->set_caller_epoch(caller.epoch);
+  request.mutable_get_permit()->set_caller_epoch(to_underlying(caller.epoch));
   send_session_request(operation, request, [](const proto::Response& response) {
     check_answer(response.verdict() == proto::GRANTED, "the permit was denied");
     return true;
@@ -338,7 +350,7 @@ void UserOperations::read_session(const Operation& operation) {
   proto::SessionRequest request;
   request.set_get_location(to_underlying(user.id));
   send_session_request(operation, request, [&user](const proto::Response& response) {
-    check_range("epoch", response.epoch(), user.epoch);
+    check_range("epoch", response.epoch(), to_underlying(user.epoch));
     return true;
   });
 }
@@ -353,17 +365,18 @@ directory::RequestKey UserOperations::create_password_key() {
               directory_key)};
 }
 
-// The directory only copies these into the ticket, so they need no secret keys.
+// The directory only hashes these, so they need no secret keys.
 directory::SessionPublicKeys UserOperations::draw_session_keys() {
   return {random_.draw_bytes<sizeof(crypto::PublicKey)>(),
           random_.draw_bytes<sizeof(crypto::PublicKey)>()};
 }
 
-bool UserOperations::verify_ticket(const crypto::Ticket& ticket) {
-  const std::pair signed_root(crypto::compute_ticket_root(suite_, ticket), ticket.signature);
+bool UserOperations::verify_certificate(const crypto::Certificate& certificate) {
+  const std::pair signed_root(crypto::compute_certificate_root(suite_, certificate),
+                              certificate.signature);
   auto& verified_root = verified_roots_[signed_root.first[0]];
   if (verified_root != signed_root &&
-      crypto::verify_ticket(suite_, options_.network.ticket_keys, ticket)) {
+      crypto::verify_certificate(suite_, options_.network.ticket_keys, certificate)) {
     verified_root = signed_root;
   }
   return verified_root == signed_root;

@@ -17,11 +17,11 @@ struct LoadUser {
   /// The id of either is 0 while it is not known to be current.
   directory::Credential device;
   directory::Credential session;
-  std::uint32_t epoch = 0;
+  Epoch epoch{};
   std::uint32_t resume_counter = 0;
   std::uint32_t write_sequence = 0;
   std::uint32_t list_version = 0;
-  /// By how much unacknowledged operations may have raised `epoch` and `list_version`.
+  /// By how much unacknowledged operations may have raised the login epoch and `list_version`.
   std::uint32_t epoch_uncertainty = 0;
   std::uint32_t list_version_uncertainty = 0;
   bool has_read_list = false;
@@ -70,13 +70,12 @@ class UserOperations {
 
   void send_resume(const Operation& operation);
   void start_client(const Operation& operation);
-  void check_grant(LoadUser& user, const directory::SignInGrant& grant,
-                   const directory::SessionPublicKeys& keys);
+  void check_grant(LoadUser& user, const directory::SignInGrant& grant);
   void request_challenge(const Operation& operation);
   void send_password(const Operation& operation, const directory::RequestKey& key,
                      const directory::proto::Challenge& challenge);
   void send_sign_in(const Operation& operation, LoadRequest request,
-                    const directory::SessionPublicKeys& keys);
+                    const crypto::PublicKey& device_key);
   void write_contact(const Operation& operation);
   void request_permit(const Operation& operation);
   void read_page(const Operation& operation, std::uint32_t offset, std::uint8_t found_contacts);
@@ -84,7 +83,7 @@ class UserOperations {
 
   directory::RequestKey create_password_key();
   directory::SessionPublicKeys draw_session_keys();
-  bool verify_ticket(const crypto::Ticket& ticket);
+  bool verify_certificate(const crypto::Certificate& certificate);
   UserIndex get_written_contact(const LoadUser& user, unsigned bit_index) const;
 
   const crypto::Suite& suite_ = crypto::get_sodium_suite();
@@ -95,7 +94,7 @@ class UserOperations {
   Observer observer_;
   ZipfPartition popularity_;
   std::optional<directory::RequestKey> shared_password_key_;
-  /// A direct-mapped cache. The root is a hash over the ticket's salt too.
+  /// A direct-mapped cache. The root is a hash over the certificate's salt too.
   std::array<std::pair<crypto::MerkleNode, crypto::Signature>, 256> verified_roots_{};
 };
 

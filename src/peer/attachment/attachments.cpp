@@ -63,6 +63,12 @@ void Attachments::handle_change(TimePoint now, overlay::Change change) {
   using enum overlay::Change;
   if (change == signed_in) {
     start_session(now);
+  } else if (change == session_resumed && is_active_) {
+    const std::vector<Address>& supernodes = directory_.get_session()->supernodes;
+    cache_.add_supernodes(now, supernodes);
+    directory_fallback_.start_session(now, supernodes);
+    next_search_time_ = now;
+    update_attachments(now);
   } else if (change == session_ending || change == signed_out || change == superseded) {
     // A supernode that has had no notice of the takeover would keep the presence until its timeout.
     end_session(now, change != signed_out);

@@ -39,7 +39,8 @@ Choices parse_choices(ByteView record) {
   const auto add_choice = [&](const auto& choice) {
     const auto presence = static_cast<Presence>(choice.presence());
     if (to_underlying(presence) == choice.presence() && ChosenPresence::is_settable(presence)) {
-      choices.entries.push_back({UserId{choice.owner()}, presence, Epoch{choice.epoch()}});
+      choices.entries.push_back({UserId{choice.owner()}, presence,
+                                 make_epoch(choice.login_epoch(), choice.process_counter())});
     } else {
       choices.has_lost_choice = true;
     }
@@ -71,13 +72,15 @@ Bytes add_choice(ByteView record, UserId user, Presence presence, Epoch epoch) {
   stored.set_format_version(format_version);
   stored.set_owner(to_underlying(user));
   stored.set_presence(to_underlying(presence));
-  stored.set_epoch(to_underlying(epoch));
+  stored.set_login_epoch(get_login_epoch(epoch));
+  stored.set_process_counter(get_process_counter(epoch));
   stored.set_has_lost_choice(has_lost_choice);
   for (const auto& entry : entries) {
     Choice& choice = *stored.add_earlier_choices();
     choice.set_owner(to_underlying(entry.user));
     choice.set_presence(to_underlying(entry.presence));
-    choice.set_epoch(to_underlying(entry.epoch));
+    choice.set_login_epoch(get_login_epoch(entry.epoch));
+    choice.set_process_counter(get_process_counter(entry.epoch));
   }
   return wire::serialize_message(stored);
 }

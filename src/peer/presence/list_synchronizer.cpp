@@ -55,7 +55,8 @@ void ListSynchronizer::start_session(TimePoint now, const overlay::SessionInfo& 
   book_.load_cache();
   const ContactTable::Header& header = book_.get_header();
   own_record_.start_session(
-      book_.has_list() && header.list_version == session.list_version
+      book_.has_list() && (session.confirmation != overlay::Confirmation::directory ||
+                           has_granted_lists(session))
           ? std::optional(OwnAccess{header.epoch_floor, header.list_version, header.own_key})
           : std::nullopt);
   may_lack_change_ = !is_book_current() || book_.has_unconfirmed_changes();
@@ -64,6 +65,25 @@ void ListSynchronizer::start_session(TimePoint now, const overlay::SessionInfo& 
   }
   if (may_lack_change_) {
     schedule_list_read(now);
+  }
+}
+
+// The sums of two different floors and their versions can be equal.
+bool ListSynchronizer::has_granted_lists(const overlay::SessionInfo& session) const {
+  const ContactTable::Header& header = book_.get_header();
+  return header.list_version == session.list_version && header.epoch_floor >= session.epoch_floor;
+}
+
+void ListSynchronizer::handle_grant(TimePoint now, const overlay::SessionInfo& session) {
+  if (book_.has_list() && !has_granted_lists(session)) {
+    own_record_.start_session(std::nullopt);
+    connection_.mark_record_changed(now);
+  }
+  if (!is_book_current()) {
+    may_lack_change_ = true;
+    if (!is_reading_list_) {
+      schedule_list_read(now);
+    }
   }
 }
 

@@ -21,7 +21,10 @@ class ListSynchronizer {
         connection_(connection),
         own_record_(own_record) {}
 
+  /// A restored session uses the cached lists, which only this device has changed since its login.
   void start_session(TimePoint now, const overlay::SessionInfo& session);
+  /// For a restored session.
+  void handle_grant(TimePoint now, const overlay::SessionInfo& session);
   void end_session(TimePoint now);
   /// After a rotation of the directory's keys, only a read of the list replaces the presence key.
   void schedule_key_check(TimePoint now);
@@ -50,6 +53,7 @@ class ListSynchronizer {
  private:
   struct CachedList;
 
+  bool has_granted_lists(const overlay::SessionInfo& session) const;
   std::shared_ptr<CachedList> share_cached_list(UserId owner);
   /// Returns false if there is no cached list.
   bool try_reply_from_cache(CommandId id, CachedList& cached);

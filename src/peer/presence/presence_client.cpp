@@ -36,8 +36,13 @@ void PresenceClient::handle_command(TimePoint now, CommandId id, const Command& 
   }
 }
 
+bool PresenceClient::has_confirmed_session() const {
+  const overlay::SessionInfo* session = directory_.get_session();
+  return session != nullptr && session->confirmation != overlay::Confirmation::none;
+}
+
 Presence PresenceClient::get_presence() const {
-  return directory_.get_session() != nullptr ? chosen_presence_.get_presence() : Presence::offline;
+  return has_confirmed_session() ? chosen_presence_.get_presence() : Presence::offline;
 }
 
 void PresenceClient::set_presence(TimePoint now, CommandId id, Presence presence) {
@@ -46,7 +51,7 @@ void PresenceClient::set_presence(TimePoint now, CommandId id, Presence presence
         id, {ErrorCode::invalid_argument, "presence must be online, away, busy or invisible"});
     return;
   }
-  if (directory_.get_session() == nullptr) {
+  if (!has_confirmed_session()) {
     context_.fail_command(id, {ErrorCode::not_signed_in, "set_presence requires a session"});
     return;
   }
@@ -78,6 +83,12 @@ void PresenceClient::choose_session_presence(TimePoint now, const overlay::Sessi
   }
 }
 
+void PresenceClient::start_publication(TimePoint now, const overlay::SessionInfo& session) {
+  choose_session_presence(now, session);
+  connection_.start_session(now);
+  handle_presence_changed(now);
+}
+
 void PresenceClient::handle_presence_changed(TimePoint now) {
   if (own_record_.set_presence(chosen_presence_.get_presence())) {
     connection_.mark_record_changed(now);
@@ -95,7 +106,8 @@ bool PresenceClient::may_be_blocked(UserId user) const {
 std::optional<overlay::OwnerKey> PresenceClient::answer_key_query(TimePoint now,
                                                                   const link::SessionId& watcher,
                                                                   const overlay::KeyQuery& query) {
-  if (!synchronizer_.is_book_current() || book_.has_unconfirmed_revocation(watcher.user)) {
+  if (!has_confirmed_session() || !synchronizer_.is_book_current() ||
+      book_.has_unconfirmed_revocation(watcher.user)) {
     return std::nullopt;
   }
   const auto held_version = book_.get_held_version(watcher.user);
@@ -160,8 +172,14 @@ void PresenceClient::handle_change(TimePoint now, overlay::Change change) {
       change == signed_in && session != nullptr) {
     synchronizer_.start_session(now, *session);
     synchronizer_.schedule_key_check(now);
+    if (session->confirmation != overlay::Confirmation::none) {
+      start_publication(now, *session);
+    }
+  } else if (change == session_confirmed && session != nullptr) {
+    start_publication(now, *session);
+  } else if (change == session_resumed && session != nullptr) {
+    synchronizer_.handle_grant(now, *session);
     choose_session_presence(now, *session);
-    connection_.start_session(now);
     handle_presence_changed(now);
   } else if (change == attachments_changed) {
     connection_.handle_attachments_changed(now);

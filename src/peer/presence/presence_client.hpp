@@ -69,6 +69,8 @@ class PresenceClient final : public overlay::Component,
                                                    const std::vector<presence::Update>& updates);
   void set_presence(TimePoint now, CommandId id, Presence presence);
   /// Reconciles the choices of the sign_in command, the device and the account.
+  bool has_confirmed_session() const;
+  void start_publication(TimePoint now, const overlay::SessionInfo& session);
   void choose_session_presence(TimePoint now, const overlay::SessionInfo& session);
   void handle_presence_changed(TimePoint now);
 

@@ -9,7 +9,8 @@
 namespace cedarline::peer {
 namespace {
 
-constexpr std::uint8_t record_version = 4;
+constexpr std::uint8_t record_version = 5;
+constexpr std::uint8_t installation_version = 1;
 constexpr Duration repeat_interval = 5s;
 
 }  // namespace
@@ -42,13 +43,17 @@ DeviceStore::DeviceStore(overlay::Context& context)
     record_.key_id = reader.read<std::uint32_t>();
   }
   if (version >= 3) {
-    record_.epoch = reader.read<Epoch>();
+    const auto epoch = reader.read<std::uint64_t>();
+    record_.epoch = version >= 5 ? Epoch{epoch} : make_epoch(static_cast<std::uint32_t>(epoch));
   }
   if (version >= 4) {
     record_.login_generation = reader.read<std::uint32_t>();
   }
-  if (version == 0 || version > record_version || stored_protocol_ > Protocol::tcp ||
-      !reader.is_complete()) {
+  if (version >= 5) {
+    record_.installation_id = reader.read<std::uint64_t>();
+  }
+  if (version == 0 || (version >= 5 && !read_certificate(reader)) || version > record_version ||
+      stored_protocol_ > Protocol::tcp || !reader.is_complete()) {
     throw InputError(
         fmt::format("the session record in the state directory ({} bytes, format version {}) is "
                     "not a valid record of version {}; delete it and sign in again",
@@ -57,7 +62,43 @@ DeviceStore::DeviceStore(overlay::Context& context)
   context.links.get_protocol_selector().set_preferred_protocol(stored_protocol_);
   if (record_.is_provisional()) {
     enrollment_ = std::make_unique<DeviceRecord>(std::exchange(record_, {}));
+  } else if (version < 5 && !record_.user_name.empty()) {
+    // Every snapshot of this record gives the same seed.
+    record_.installation_id = load_installation_id(hash_integers(record_.device.id));
   }
+}
+
+// The next write stores this directory's identity, and so must not hold another's certificate.
+bool DeviceStore::read_certificate(wire::Reader& reader) {
+  if (reader.get_remaining_size() == 0) {
+    return true;
+  }
+  const auto instance = reader.read<std::uint64_t>();
+  const auto certificate = crypto::read_certificate(reader);
+  const StoredCertificate stored{certificate.value_or(crypto::Certificate()),
+                                 reader.read<crypto::Key>(),
+                                 reader.read<std::uint8_t>() != 0,
+                                 reader.read<Presence>(),
+                                 reader.read<Epoch>(),
+                                 reader.read<std::uint32_t>()};
+  if (instance == context_.state_store.get_identity().instance) {
+    record_.certificate = stored;
+  }
+  return certificate.has_value();
+}
+
+std::uint64_t DeviceStore::load_installation_id(std::uint64_t new_seed) {
+  overlay::StateStore& store = context_.state_store;
+  const Bytes stored = store.load_record(overlay::StateKey::installation).value_or(Bytes());
+  wire::Reader reader(stored);
+  const bool has_version = reader.read<std::uint8_t>() == installation_version;
+  auto seed = reader.read<std::uint64_t>();
+  if (!has_version || !reader.is_complete()) {
+    seed = new_seed;
+    store.queue_record(overlay::StateKey::installation,
+                       wire::Writer().write(installation_version, seed).get_view());
+  }
+  return hash_integers(seed, store.get_identity().location) | 1;
 }
 
 std::string DeviceStore::take_provisional_user() {
@@ -75,8 +116,14 @@ wire::Writer DeviceStore::encode_record() {
   writer.write(record_version, stored_protocol_, static_cast<std::uint8_t>(record.user_name.size()))
       .write_bytes(as_byte_view(record.user_name))
       .write(record.device, record.resume_counter, record.token_nonce, record.next_token_nonce)
-      .write(replica_choice_, record.key_seed, record.key_id, record.epoch,
-             record.login_generation);
+      .write(replica_choice_, record.key_seed, record.key_id, record.epoch, record.login_generation,
+             record.installation_id);
+  if (const auto& stored = record.certificate) {
+    writer.write(context_.state_store.get_identity().instance);
+    crypto::write_certificate(writer, stored->certificate);
+    writer.write(stored->seed, static_cast<std::uint8_t>(stored->needs_replacement),
+                 stored->chosen_presence, stored->presence_epoch, stored->supernode_count);
+  }
   return writer;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "overlay/component.hpp"
@@ -8,6 +9,19 @@
 #include "protocol/directory/plaintext.hpp"
 
 namespace cedarline::peer {
+
+/// What lets a process start its session without the directory.
+struct StoredCertificate {
+  crypto::Certificate certificate;
+  /// Of the certificate's key.
+  crypto::Key seed{};
+  /// A copy of the key may exist, so the next resume asks for a new login epoch.
+  bool needs_replacement = false;
+  /// These three are those of the grant.
+  Presence chosen_presence = Presence::offline;
+  Epoch presence_epoch{};
+  std::uint32_t supernode_count = 0;
+};
 
 /// What lets this device resume without the password.
 struct DeviceRecord {
@@ -30,7 +44,18 @@ struct DeviceRecord {
   /// The account's ownership generation was at least this after the login; 0 in a record of an
   /// older format.
   std::uint32_t login_generation = 0;
+  /// Of the state directory that logged in, of which this one may be a copy.
+  std::uint64_t installation_id = 0;
+  /// Absent in a copy of a state directory, and in a record of an older format.
+  std::optional<StoredCertificate> certificate;
 
+  /// Makes the nonce of a password change the current one, as the directory has done.
+  void adopt_next_token_nonce() {
+    token_nonce = std::exchange(next_token_nonce, 0);
+    if (certificate) {
+      certificate->needs_replacement = true;
+    }
+  }
   bool is_provisional() const { return !user_name.empty() && device.secret == crypto::Key{}; }
   /// Whether the session with `tag` resumes an earlier login than this one. Only `restore` or
   /// `recover` allows that, by losing this one.
@@ -50,6 +75,10 @@ class DeviceStore {
   explicit DeviceStore(overlay::Context& context);
 
   const DeviceRecord& get_record() const { return record_; }
+
+  /// Identifies this state directory across its logins, sign-outs and restored snapshots.
+  /// Stores `new_seed` if it has no seed yet.
+  std::uint64_t load_installation_id(std::uint64_t new_seed);
 
   void queue_record(const DeviceRecord& record);
   /// Also reports when the record is durable, as StateStore::commit_record does.
@@ -89,6 +118,8 @@ class DeviceStore {
  private:
   enum class Erasure : std::uint8_t { none, pending, durable };
 
+  /// Returns false if it is malformed.
+  bool read_certificate(wire::Reader& reader);
   /// Returns what the disk should hold.
   wire::Writer encode_record();
   void queue_record();

@@ -81,6 +81,11 @@ Bytes KeyRenewal::encode_request(const DeviceRecord& record) const {
   if (record.key_id == 0) {
     *renewal.mutable_legacy_secret() = as_string_view(record.device.secret);
   }
+  if (record.certificate) {
+    *renewal.mutable_certified_key() =
+        as_string_view(record.certificate->certificate.claims.device_key);
+    renewal.set_login_epoch(get_login_epoch(record.epoch));
+  }
   if (session_) {
     const directory::SessionPublicKeys keys{context_.keys.exchange.public_key,
                                             context_.keys.signing.public_key};
@@ -123,17 +128,19 @@ std::optional<KeyRenewal::Outcome> KeyRenewal::accept_keys(ByteView body, std::u
   DeviceRecord record = device_store_.get_record();
   record.device.secret = *device_secret;
   record.key_id = key_id;
+  wire::Reader reader(as_byte_view(keys.certificate()));
+  if (const auto certificate = crypto::read_certificate(reader);
+      certificate && record.certificate) {
+    record.certificate->certificate = *certificate;
+  }
   // If the write is lost, the next start renews again.
   device_store_.queue_record(record);
-  wire::Reader reader(as_byte_view(keys.ticket()));
-  const auto ticket = crypto::read_ticket(reader);
   const auto session_secret = wire::parse_fixed_field<crypto::Key>(keys.session_secret());
-  if (!session_ || !ticket || !session_secret) {
+  if (!session_ || !session_secret) {
     return Outcome{};
   }
   return Outcome{
-      .session = {{{session_->credential.id, *session_secret}, key_id, session_->token_nonce}},
-      .ticket = ticket};
+      .session = {{{session_->credential.id, *session_secret}, key_id, session_->token_nonce}}};
 }
 
 void KeyRenewal::schedule_retry(TimePoint now, Duration retry_after) {

@@ -18,16 +18,16 @@ struct SessionCredentials {
   std::uint64_t token_nonce = 0;
 };
 
-/// Asks the directory, until it answers, for secrets and a ticket of the key generation that the
-/// network configuration names. Destroying it cancels the request.
+/// Asks the directory, until it answers, for secrets and a certificate of the key generation that
+/// the network configuration names. Destroying it cancels the request.
 class KeyRenewal {
  public:
   struct Outcome {
-    /// A final refusal. Otherwise the DeviceStore holds the new device secret.
+    /// A final refusal. Otherwise the DeviceStore holds the new device secret, and the new
+    /// certificate if the login is still current.
     std::optional<directory::Failure> failure;
-    /// These two are absent unless the session is still current.
+    /// Absent unless the session is still current.
     std::optional<SessionCredentials> session;
-    std::optional<crypto::Ticket> ticket;
   };
   /// It may destroy the renewal.
   using Callback = std::function<void(TimePoint now, const Outcome& outcome)>;

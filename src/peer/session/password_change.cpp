@@ -127,7 +127,7 @@ void PasswordChange::handle_result(TimePoint now, const Result<proto::Response>&
   }
   if (is_nonce_pending()) {
     DeviceRecord record = services_.device_store.get_record();
-    record.token_nonce = std::exchange(record.next_token_nonce, 0);
+    record.adopt_next_token_nonce();
     // If the write is lost, the next resume finds the new token by trying both.
     services_.device_store.queue_record(record);
     if (is_settlement_) {

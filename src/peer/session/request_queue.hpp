@@ -30,6 +30,8 @@ class RequestQueue {
   /// Call when SessionChannel::is_session_pending has become false.
   void send_next_request(TimePoint now);
 
+  bool is_idle() const { return waiting_.empty() && batch_.empty() && !is_settling_; }
+
   /// Fails the unsent requests and an open list read, so that no other user's session gets them.
   void discard_requests(TimePoint now, ErrorCode cause = ErrorCode::not_signed_in);
 

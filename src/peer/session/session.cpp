@@ -77,7 +77,10 @@ Result<> Session::start_command(TimePoint now, CommandId id, const Command& comm
       return {};
     case CommandKind::sign_in:
       return check_password("password", command.password).map([&] {
-        if (!active_) {
+        may_restore_session_ = false;
+        if (active_ && !is_session_reported()) {
+          end_session(now, Change::signed_out);
+        } else if (!has_grant()) {
           queue_.discard_requests(now);
         }
         sign_in_.start_password_sign_in(now, id, command);
@@ -173,14 +176,25 @@ void Session::handle_superseded(TimePoint now, crypto::LoginTag login_tag) {
     end_session(now, Change::superseded);
     return;
   }
+  // It may be this device's own replacement. The answer to the resume tells.
+  if (const auto& stored = device_store_.get_record().certificate;
+      active_ && crypto::is_resume(login_tag) &&
+      (sign_in_.is_resuming() || (stored && stored->needs_replacement))) {
+    handle_second_process(now);
+    return;
+  }
   // No newer login exists. The refusal of the resume says so.
   if (device_store_.get_record().is_login_lost(login_tag)) {
     resume_lost_session(now);
     return;
   }
-  const Event event{.kind = EventKind::superseded,
-                    .user = get_user_name(),
-                    .epoch = device_store_.get_record().epoch};
+  const Event event{
+      .kind = EventKind::superseded,
+      .user = get_user_name(),
+      .epoch = is_session_reported() ? active_->get_id().epoch : device_store_.get_record().epoch};
+  if (sign_in_.is_resuming()) {
+    sign_in_.cancel_sign_in(now);
+  }
   discard_record(now);
   end_session(now, Change::superseded);
   context_.emit_event(now, event);
@@ -195,7 +209,25 @@ void Session::report_unconfirmed_sign_in(TimePoint now, const std::string& user_
   context_.emit_event(now, {.kind = EventKind::sign_in_refused, .user = user_name, .error = error});
 }
 
-void Session::handle_grant(TimePoint now, const directory::SignInGrant& grant) {
+overlay::SessionInfo Session::describe_grant(const directory::SignInGrant& grant,
+                                             const crypto::Ticket& ticket) const {
+  return {.user_name = get_user_name(),
+          .ticket = ticket,
+          .supernodes = {grant.supernodes.begin(), grant.supernodes.end()},
+          .list_version = grant.list_version,
+          .chosen_presence = grant.chosen_presence,
+          .is_resumed = !grant.device,
+          .presence_epoch = grant.presence_epoch,
+          .epoch_floor = grant.epoch_floor};
+}
+
+void Session::report_sign_in(TimePoint now) const {
+  context_.emit_event(
+      now,
+      {.kind = EventKind::signed_in, .user = get_user_name(), .epoch = active_->get_id().epoch});
+}
+
+void Session::start_granted_session(TimePoint now, const directory::SignInGrant& grant) {
   // A repeated sign-in can be granted the same session, whose numbers must not start again.
   const std::uint32_t presence_sequence = active_ ? active_->presence_sequence : 0;
   if (active_ && active_->info.user_name == get_user_name()) {
@@ -205,23 +237,26 @@ void Session::handle_grant(TimePoint now, const directory::SignInGrant& grant) {
   }
   active_ = std::make_unique<ActiveSession>(
       ActiveSession{{grant.session, grant.key_id, device_store_.get_record().token_nonce},
-                    {.user_name = get_user_name(),
-                     .ticket = grant.ticket,
-                     .supernodes = {grant.supernodes.begin(), grant.supernodes.end()},
-                     .list_version = grant.list_version,
-                     .chosen_presence = grant.chosen_presence,
-                     .is_resumed = !grant.device,
-                     .presence_epoch = grant.presence_epoch},
+                    describe_grant(grant, sign_ticket(grant.epoch, grant.login_tag)),
                     grant.supernode_count});
   active_->presence_sequence = presence_sequence;
   context_.links.set_ticket(&active_->info.ticket);
   plan_renewal(now);
-  context_.emit_event(
-      now,
-      {.kind = EventKind::signed_in, .user = get_user_name(), .epoch = grant.ticket.claims.epoch});
+  report_sign_in(now);
   context_.broadcast.handle_change(now, Change::signed_in);
+}
+
+void Session::handle_grant(TimePoint now, const directory::SignInGrant& grant) {
+  if (!has_grant() && is_active({grant.certificate.claims.user, grant.epoch})) {
+    continue_restored_session(now, grant);
+  } else {
+    start_granted_session(now, grant);
+  }
   if (active_) {
     active_->info.supernodes = std::vector<Address>();
+  }
+  if (const auto newer_session = std::exchange(newer_session_, nullptr)) {
+    handle_session_seen(now, *newer_session);
   }
   queue_.send_next_request(now);
   if (device_store_.get_replica_choice().rtt_ms == 0 ||
@@ -245,18 +280,19 @@ void Session::handle_final_refusal(TimePoint now, ErrorCode code, bool was_resum
     end_session(now, Change::signed_out);
   } else if (was_resume) {
     handle_superseded(now);
-  } else if (!active_) {
+  } else if (!has_grant()) {
     queue_.discard_requests(now);
     // The refused password sign-in has cancelled a resume, or an earlier one has replaced the
     // session.
     if (!get_user_name().empty()) {
-      sign_in_.start_resume(now);
+      sign_in_.start_resume(now, /*keeps_counter=*/active_ != nullptr);
     }
   }
 }
 
 void Session::handle_change(TimePoint now, Change change) {
   if (change == Change::started && !get_user_name().empty()) {
+    may_restore_session_ = context_.config.policy.ticket_reattach;
     sign_in_.start_resume(now);
   }
   if (change == Change::started) {
@@ -281,7 +317,7 @@ void Session::handle_change(TimePoint now, Change change) {
   }
   if (change == Change::route_changed) {
     client_.restart_requests(now);
-    if (renewal_ && !active_) {
+    if (renewal_ && !has_grant()) {
       renewal_->schedule_attempt(now);
     }
     if (sign_in_.is_in_progress()) {
@@ -313,9 +349,9 @@ void Session::plan_renewal(TimePoint now) {
   }
   renewal_ = std::make_unique<KeyRenewal>(
       context_, client_, device_store_,
-      active_ ? std::optional<SessionCredentials>(*active_) : std::nullopt,
+      has_grant() ? std::optional<SessionCredentials>(*active_) : std::nullopt,
       std::bind_front(&Session::handle_renewal, this));
-  const bool can_wait = active_ && !is_ticket_retired;
+  const bool can_wait = has_grant() && !is_ticket_retired;
   renewal_->schedule_attempt(
       can_wait ? now + KeyRenewal::draw_delay(context_.random, active_->supernode_count) : now);
 }
@@ -323,23 +359,28 @@ void Session::plan_renewal(TimePoint now) {
 // The directory has answered the resume, so a renewal that found it silent need not back off.
 void Session::handle_network_serial(TimePoint now, std::uint32_t /*serial*/,
                                     std::optional<Address> /*supernode*/) {
-  if (renewal_ && !active_) {
+  if (renewal_ && !has_grant()) {
     renewal_->schedule_attempt(now);
   }
 }
 
 void Session::handle_renewal(TimePoint now, const KeyRenewal::Outcome& outcome) {
   renewal_.reset();
+  const DeviceRecord& record = device_store_.get_record();
+  if (outcome.session) {
+    static_cast<SessionCredentials&>(*active_) = *outcome.session;
+    renew_ticket(now);
+  } else if (active_ && !has_grant() && !outcome.failure) {
+    active_->credential = record.device;
+    active_->key_id = record.key_id;
+    renew_ticket(now);
+  }
   if (sign_in_.is_resuming() && outcome.failure) {
     sign_in_.fail_resume(now, *outcome.failure);
   } else if (sign_in_.is_resuming()) {
     sign_in_.repeat_resume(now);
   } else if (outcome.session) {
-    static_cast<SessionCredentials&>(*active_) = *outcome.session;
-    active_->info.ticket = *outcome.ticket;
-    context_.links.set_ticket_retired(false);
-    client_.refresh_keys(now);
-    context_.broadcast.handle_change(now, Change::ticket_renewed);
+    return;
   } else if (outcome.failure && outcome.failure->code == ErrorCode::superseded && active_) {
     handle_superseded(now, outcome.failure->login_tag);
   } else if (outcome.failure && !active_) {
@@ -349,19 +390,13 @@ void Session::handle_renewal(TimePoint now, const KeyRenewal::Outcome& outcome) 
   }
 }
 
-void Session::handle_session_seen(TimePoint now, const overlay::SeenSession& session) {
-  if (active_ && session.user == active_->info.ticket.claims.user &&
-      session.epoch > active_->info.ticket.claims.epoch) {
-    handle_superseded(now, session.login_tag);
-  }
-}
-
 void Session::handle_datagram(TimePoint now, const Endpoint& /*source*/, ByteView datagram) {
   client_.handle_answer(now, datagram);
   device_store_.store_protocol_if_changed();
 }
 
 void Session::handle_timeout(TimePoint now) {
+  update_replacement(now);
   client_.handle_timeout(now);
   sign_in_.handle_timeout(now);
   if (renewal_) {
@@ -375,6 +410,9 @@ void Session::handle_timeout(TimePoint now) {
 }
 
 TimePoint Session::poll_timeout() const {
+  if (is_replacement_due()) {
+    return TimePoint::min();
+  }
   return std::min({client_.poll_timeout(), sign_in_.poll_timeout(), queue_.poll_timeout(),
                    timers_.poll_timeout(), device_store_.get_repeat_time(),
                    renewal_ ? renewal_->poll_timeout() : no_deadline});

@@ -11,7 +11,8 @@
 namespace cedarline::peer {
 
 /// The device's session at the directory, from sign-in or resume to sign-out or replacement.
-/// session.cpp has its life cycle, and session_requests.cpp the requests made under it.
+/// session.cpp has its life cycle, restored_session.cpp the time before its grant and the
+/// replacement of its certificate, and session_requests.cpp the requests made under it.
 class Session final : public overlay::Component,
                       public overlay::DirectoryService,
                       private SessionChannel,
@@ -41,6 +42,28 @@ class Session final : public overlay::Component,
   void poll_notices(TimePoint now, std::optional<UserId> call_party,
                     overlay::Callback<std::vector<std::string>> callback);
 
+  bool has_grant() const {
+    return active_ && active_->info.confirmation == overlay::Confirmation::directory;
+  }
+  /// Returns whether there is a session for which `signed_in` has been reported.
+  bool is_session_reported() const override {
+    return active_ && active_->info.confirmation != overlay::Confirmation::none;
+  }
+  /// Returns whether the replacement of the certificate is about to end the granted session. A
+  /// command that `needs_directory` also waits after an unanswered attempt.
+  bool is_replacement_open(bool needs_directory) const;
+  /// A replacement waits until the dial has ended.
+  void set_dialling(bool is_dialling) { is_dialling_ = is_dialling; }
+
+  /// Enough witnesses have confirmed the ticket of the session.
+  void handle_witness_confirmation(TimePoint now);
+  /// Another ticket of this login has a process counter that is at least this session's.
+  void handle_second_process(TimePoint now);
+  /// A command needs the grant, so a resume in the background does not wait for its back-off.
+  void expedite_resume(TimePoint now);
+  /// The resume makes them the location hint.
+  void set_attachments(const overlay::AddressList& attachments);
+
   /// These two require a session.
   directory::RequestKey get_request_key() const;
   std::uint32_t get_supernode_count_at_grant() const { return active_->supernode_count; }
@@ -57,13 +80,16 @@ class Session final : public overlay::Component,
 
   void handle_change(TimePoint now, overlay::Change change) override;
   void handle_session_seen(TimePoint now, const overlay::SeenSession& session) override;
+  void handle_call_party_changed(TimePoint /*now*/, std::optional<UserId> user) override {
+    call_party_ = user;
+  }
   void handle_network_serial(TimePoint now, std::uint32_t serial,
                              std::optional<Address> supernode) override;
   void handle_timeout(TimePoint now) override;
   TimePoint poll_timeout() const override;
   /// Waits for one attempt to store `invisible`, or the user's next device would be visible.
   bool is_ready_to_exit() const override {
-    return !active_ || active_->unstored_presence != Presence::invisible ||
+    return !has_grant() || active_->unstored_presence != Presence::invisible ||
            active_->presence_failure_count > 0;
   }
 
@@ -98,6 +124,7 @@ class Session final : public overlay::Component,
                    overlay::Callback<overlay::ListChangeResult> callback) override;
 
  private:
+  /// Before its grant, a session has the credentials of the device.
   struct ActiveSession : SessionCredentials {
     overlay::SessionInfo info;
     /// At the grant.
@@ -112,6 +139,11 @@ class Session final : public overlay::Component,
     std::uint8_t presence_failure_count = 0;
     std::uint8_t unconfirmed_hint_count = 0;
     bool has_unsettled_write = false;
+    /// These two only before the grant.
+    std::uint64_t resume_token = 0;
+    overlay::AddressList attachments;
+
+    link::SessionId get_id() const { return {info.ticket.claims.user, info.ticket.claims.epoch}; }
   };
 
   enum class RequestKind : std::uint8_t { read, write, sign_out };
@@ -142,8 +174,28 @@ class Session final : public overlay::Component,
   void handle_renewal(TimePoint now, const KeyRenewal::Outcome& outcome);
   void handle_grant(TimePoint now, const directory::SignInGrant& grant) override;
   void handle_final_refusal(TimePoint now, ErrorCode code, bool was_resume) override;
+  overlay::SessionInfo describe_grant(const directory::SignInGrant& grant,
+                                      const crypto::Ticket& ticket) const;
+  void start_granted_session(TimePoint now, const directory::SignInGrant& grant);
+  void report_sign_in(TimePoint now) const;
+  bool is_active(const link::SessionId& id) const { return active_ && active_->get_id() == id; }
 
-  bool is_session_pending() const override { return !active_ && is_signing_in(); }
+  /// Signs with the stored certificate's key.
+  crypto::Ticket sign_ticket(Epoch epoch, crypto::LoginTag login_tag) const;
+  /// After the stored certificate has been signed with a key of another generation.
+  void renew_ticket(TimePoint now);
+  void handle_counter_stored(TimePoint now) override;
+  void complete_resume_request(directory::ResumeRequest& request) const override;
+  void continue_restored_session(TimePoint now, const directory::SignInGrant& grant);
+  /// For a request that the directory has refused before the session's grant.
+  void handle_restored_refusal(TimePoint now, const directory::Failure& failure);
+  void require_replacement();
+  bool is_session_in_use() const;
+  bool is_replacement_due() const;
+  /// Starts a replacement, or suspends its retries.
+  void update_replacement(TimePoint now);
+
+  bool is_session_pending() const override { return !has_grant() && is_signing_in(); }
   bool has_unsettled_write() const override { return active_ && active_->has_unsettled_write; }
   bool is_tunnelled() const override { return client_.is_tunnelled(); }
   void send_request(TimePoint now, directory::proto::SessionRequest request, TimePoint deadline,
@@ -155,8 +207,9 @@ class Session final : public overlay::Component,
   void send_permit_request(TimePoint now, const link::SessionId& caller,
                            overlay::Callback<overlay::RingPermit> callback,
                            TransmissionSchedule schedule);
-  Result<directory::proto::Response> interpret_answer(TimePoint now, std::uint64_t session_id,
-                                                      RequestKind kind,
+  Result<directory::proto::Response> interpret_answer(TimePoint now,
+                                                      const link::SessionId& session_id,
+                                                      bool was_restored, RequestKind kind,
                                                       const DirectoryAnswer& answer);
 
   overlay::Context& context_;
@@ -171,6 +224,12 @@ class Session final : public overlay::Component,
   std::unique_ptr<ActiveSession> active_;
   /// Null while the secrets are of the current key generation.
   std::unique_ptr<KeyRenewal> renewal_;
+  std::optional<UserId> call_party_;
+  /// The highest session of this user that the resume in progress has yet to explain.
+  std::unique_ptr<overlay::SeenSession> newer_session_;
+  /// Until the first resume of this process has stored its counter.
+  bool may_restore_session_ = false;
+  bool is_dialling_ = false;
 };
 
 }  // namespace cedarline::peer

@@ -12,7 +12,7 @@ class SessionChannel {
  public:
   virtual ~SessionChannel() = default;
 
-  /// Returns whether there is no session yet, but a sign-in is in progress.
+  /// Returns whether no session has been granted yet, but a sign-in is in progress.
   virtual bool is_session_pending() const = 0;
   /// Returns whether a delayed copy of one of the session's writes can still be applied.
   virtual bool has_unsettled_write() const = 0;

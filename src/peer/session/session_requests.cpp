@@ -121,7 +121,7 @@ Result<overlay::ListChangeResult> convert_list_change(CommandKind kind, UserId t
 directory::RequestKey Session::get_request_key() const {
   return {directory::DatagramType::session_request,
           directory::CredentialId{active_->info.ticket.claims.user, active_->credential.id},
-          active_->credential.secret};
+          active_->credential.secret, !has_grant()};
 }
 
 Duration Session::draw_request_delay() {
@@ -130,7 +130,7 @@ Duration Session::draw_request_delay() {
 
 void Session::send_request(TimePoint now, proto::SessionRequest request, TimePoint deadline,
                            DirectoryResponseCallback callback, RequestPaths paths) {
-  if (!active_) {
+  if (!active_ || (!has_grant() && !directory::is_served_before_grant(request))) {
     timers_.schedule_failure(now, std::move(callback),
                              make_directory_error(ErrorCode::not_signed_in));
     return;
@@ -149,6 +149,11 @@ void Session::send_request(TimePoint now, proto::SessionRequest request, TimePoi
     return key;
   };
   request.set_epoch(to_underlying(claims.epoch));
+  if (!has_grant()) {
+    const directory::SessionPublicKeys keys{claims.exchange_key, claims.signing_key};
+    request.mutable_restored_session()->set_resume_token(active_->resume_token);
+    request.mutable_restored_session()->set_public_keys(&keys, sizeof(keys));
+  }
   if (is_write) {
     request.set_sequence(++active_->write_sequence);
   } else if (request.has_get_supernodes()) {
@@ -186,10 +191,11 @@ void Session::send_request(TimePoint now, proto::SessionRequest request, TimePoi
   }
   client_.send_request(
       now, std::move(options),
-      [this, session_id = active_->credential.id, kind, updates_hint = request.has_get_supernodes(),
+      [this, session_id = active_->get_id(), was_restored = !has_grant(), kind,
+       updates_hint = request.has_get_supernodes(),
        callback = std::move(callback)](TimePoint now, const DirectoryAnswer& answer) {
-        const auto result = interpret_answer(now, session_id, kind, answer);
-        if (kind == RequestKind::write && active_ && active_->credential.id == session_id &&
+        const auto result = interpret_answer(now, session_id, was_restored, kind, answer);
+        if (kind == RequestKind::write && is_active(session_id) &&
             (result || result.error().code == ErrorCode::outcome_unknown)) {
           active_->has_unsettled_write = !result;
         }
@@ -219,11 +225,17 @@ void Session::repeat_sign_out(TimePoint now, DirectoryRequest request,
       });
 }
 
-Result<proto::Response> Session::interpret_answer(TimePoint now, std::uint64_t session_id,
-                                                  RequestKind kind, const DirectoryAnswer& answer) {
-  const bool is_session_active = active_ && active_->credential.id == session_id;
+Result<proto::Response> Session::interpret_answer(TimePoint now, const link::SessionId& session_id,
+                                                  bool was_restored, RequestKind kind,
+                                                  const DirectoryAnswer& answer) {
+  const bool is_session_active = is_active(session_id);
   if (answer.failure) {
-    if (is_session_active && answer.failure->code == ErrorCode::superseded) {
+    if (is_session_active && !has_grant()) {
+      handle_restored_refusal(now, *answer.failure);
+    } else if (is_session_active && was_restored && is_ownership_error(answer.failure->code)) {
+      // The resume may have been granted with another token.
+      context_.broadcast.handle_takeover_claimed(now);
+    } else if (is_session_active && answer.failure->code == ErrorCode::superseded) {
       handle_superseded(now, answer.failure->login_tag);
     } else if (is_session_active && answer.failure->code == ErrorCode::not_signed_in) {
       resume_lost_session(now);
@@ -269,7 +281,8 @@ void Session::send_permit_request(TimePoint now, const link::SessionId& caller,
     if (response.verdict() == proto::CALLER_BLOCKED) {
       return make_directory_error(ErrorCode::blocked);
     }
-    if (Epoch{response.epoch()} == caller.epoch) {
+    if (get_login_epoch(Epoch{response.epoch()}) == get_login_epoch(caller.epoch) &&
+        Epoch{response.epoch()} <= caller.epoch) {
       return make_error(ErrorCode::cancelled, "the caller has signed out");
     }
     context_.broadcast.handle_session_seen(now, convert_session(caller.user, response));
@@ -311,7 +324,7 @@ void Session::poll_notices(TimePoint now, std::optional<UserId> call_party,
 void Session::store_presence(TimePoint now, Presence presence) {
   if (active_) {
     active_->unstored_presence = presence;
-    if (!active_->is_storing_presence) {
+    if (has_grant() && !active_->is_storing_presence) {
       send_unstored_presence(now);
     }
   }

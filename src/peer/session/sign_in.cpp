@@ -16,6 +16,10 @@ namespace proto = directory::proto;
 /// The back-off after each consecutive unanswered attempt is uniform up to these bounds. They start
 /// high because an attempt has already tried every path for several seconds.
 constexpr auto backoff_bounds = std::to_array<Duration>({6s, 24s, 30s});
+/// A resume that nobody waits for spreads a large network's attempts over at most this time.
+constexpr Duration background_backoff_max = 4min;
+/// With 200 clients for each supernode, a directory that returns gets 20,000 resumes a second.
+constexpr Duration background_backoff_per_supernode = 20ms;
 /// The delay without Policy::jittered_backoff.
 constexpr Duration fixed_backoff = 1s;
 /// An attempt that ends within this time of a reconnection is repeated without a back-off.
@@ -37,27 +41,31 @@ bool is_final(ErrorCode code) {
          is_ownership_error(code);
 }
 
-/// Only a higher stored epoch proves a newer login. Without one, the device was revoked by a
-/// sign-out or a password change, or `restore` or `recover` has lost its login. An epoch of 0 is
-/// unknown.
+/// Only a higher login epoch of another installation proves a newer login elsewhere. Without one,
+/// a sign-out, a password change or its own later login has revoked the device, or `restore` or
+/// `recover` has lost its login. An epoch of 0 is unknown.
 ErrorCode resolve_error_code(const directory::Failure& failure, const DeviceRecord& record) {
-  if (record.is_login_lost(failure.login_tag)) {
+  if (record.is_login_lost(failure.login_tag) ||
+      (failure.installation_id != 0 && failure.installation_id == record.installation_id)) {
     return ErrorCode::not_signed_in;
   }
   if (record.epoch == Epoch{} || failure.stored_epoch == 0) {
     return failure.code;
   }
-  return record.epoch < Epoch{failure.stored_epoch} ? ErrorCode::superseded
-                                                    : ErrorCode::not_signed_in;
+  return get_login_epoch(record.epoch) < failure.stored_epoch ? ErrorCode::superseded
+                                                              : ErrorCode::not_signed_in;
 }
 
 }  // namespace
 
-void SignIn::start_resume(TimePoint now) {
+void SignIn::start_resume(TimePoint now, bool keeps_counter) {
   cancel_sign_in(now);
   const DeviceRecord& record = device_store_.get_record();
   progress_ = std::make_shared<Progress>();
   progress_->user_name = record.user_name;
+  progress_->key_seed = context_.suite.derive_key(
+      context_.keys.signing.seed, "resume", wire::Writer().write(record.resume_counter).get_view());
+  progress_->is_counter_stored = keeps_counter;
   progress_->key = {
       directory::DatagramType::resume_request,
       directory::CredentialId{crypto::derive_user_id(record.user_name), record.device.id},
@@ -93,14 +101,16 @@ void SignIn::start_password_sign_in(TimePoint now, CommandId id, const Command& 
   } else {
     cancel_sign_in(now);
   }
-  progress_ =
-      std::make_shared<Progress>(Progress{.user_name = command.user,
-                                          .key = derive_request_key(context_, key_seed),
-                                          .key_seed = key_seed,
-                                          .command = id,
-                                          .token = token,
-                                          .command_time = now - context_.command_queue_delay,
-                                          .login_tag = login_tag});
+  progress_ = std::make_shared<Progress>(
+      Progress{.user_name = command.user,
+               .key = derive_request_key(context_, key_seed),
+               .key_seed = key_seed,
+               .installation_id = device_store_.load_installation_id(
+                   wire::Reader(context_.keys.signing.public_key).read<std::uint64_t>()),
+               .command = id,
+               .token = token,
+               .command_time = now - context_.command_queue_delay,
+               .login_tag = login_tag});
   // A date precedes the proof that carries it.
   sent_dates_.erase_if(
       [&](const SentDate& date) { return date.send_time < progress_->command_time; });
@@ -141,7 +151,30 @@ void SignIn::handle_nearest_replica(TimePoint now, std::uint8_t replica_index) {
 
 DeviceRecord SignIn::create_device_record() const {
   return {.user_name = progress_->user_name,
-          .key_seed = context_.suite.derive_key(progress_->key_seed, "device key", {})};
+          .key_seed = context_.suite.derive_key(progress_->key_seed, "device key", {}),
+          .installation_id = progress_->installation_id};
+}
+
+// Each grant certifies a new key, so a replacement never has the key that it revokes.
+crypto::SigningKeyPair SignIn::derive_certified_keys() const {
+  return context_.suite.derive_signing_keys(
+      context_.suite.derive_key(progress_->key_seed, "certified key", {}));
+}
+
+StoredCertificate SignIn::create_stored_certificate(const Grant& grant) const {
+  return {.certificate = grant.certificate,
+          .seed = context_.suite.derive_key(progress_->key_seed, "certified key", {}),
+          .chosen_presence = grant.chosen_presence,
+          .presence_epoch = grant.presence_epoch,
+          .supernode_count = grant.supernode_count};
+}
+
+overlay::AttemptKind SignIn::get_attempt_kind() const {
+  using enum overlay::AttemptKind;
+  if (is_in_background()) {
+    return reattach;
+  }
+  return progress_->is_resume() ? resume : password_sign_in;
 }
 
 // A challenge is valid only under its own key generation, so its key changes between attempts.
@@ -180,7 +213,7 @@ void SignIn::cancel_sign_in(TimePoint now) {
 void SignIn::end_progress(TimePoint now) {
   if (progress_ && progress_->is_attempt_open) {
     client_.cancel_request(progress_->request);
-    report_refusal(now, make_directory_error(ErrorCode::cancelled, default_retry_after).value());
+    report_retry(now, make_directory_error(ErrorCode::cancelled, default_retry_after).value());
   }
   progress_.reset();
 }
@@ -219,7 +252,7 @@ void SignIn::start_attempt(TimePoint now) {
   }
   progress_->is_attempt_open = true;
   progress_->timer = context_.get_command_deadline(now);
-  context_.observer.handle_trace(overlay::DirectoryAttemptStarted{progress_->get_kind()});
+  context_.observer.handle_trace(overlay::DirectoryAttemptStarted{get_attempt_kind()});
   if (progress_->is_counter_stored) {
     send_resume(now);
   } else if (progress_->is_resume()) {
@@ -230,7 +263,8 @@ void SignIn::start_attempt(TimePoint now) {
 }
 
 void SignIn::start_connectivity_probe(TimePoint now) {
-  if (!context_.config.policy.jittered_backoff) {
+  if (!context_.config.policy.jittered_backoff || is_in_background()) {
+    progress_->connectivity_probe.reset();
     return;
   }
   if (!progress_->connectivity_probe) {
@@ -250,7 +284,12 @@ void SignIn::handle_reconnection(TimePoint now) {
   }
   if (progress_->request != 0) {
     client_.restart_request(now, progress_->request);
-  } else if (!progress_->is_attempt_open && progress_->unanswered_attempt_count > 0) {
+  }
+  expedite_attempt(now);
+}
+
+void SignIn::expedite_attempt(TimePoint now) {
+  if (!progress_->is_attempt_open && progress_->unanswered_attempt_count > 0) {
     progress_->timer = now;
   }
 }
@@ -279,20 +318,28 @@ void SignIn::commit_resume_counter(TimePoint now) {
   device_store_.commit_record(now, record, progress_->timer, await_commit([this](TimePoint now) {
                                 progress_->is_counter_stored = true;
                                 send_resume(now);
+                                owner_.handle_counter_stored(now);
                               }));
 }
 
 void SignIn::send_resume(TimePoint now) {
   const DeviceRecord& record = device_store_.get_record();
-  std::array<std::uint64_t, attachments_max> proposed{};
-  std::ranges::transform(progress_->proposed_supernodes, proposed.begin(), &Address::to_integer);
-  wire::Writer plaintext;
-  plaintext.write(directory::ResumeRequest{
-      record.derive_resume_token(context_.suite, record.token_nonce),
-      record.resume_counter,
-      {context_.keys.exchange.public_key, context_.keys.signing.public_key},
-      proposed});
-  send_request(now, {.plaintext = to_bytes(plaintext.get_view()),
+  const auto& stored = record.certificate;
+  directory::ResumeRequest request{
+      .resume_token = record.derive_resume_token(context_.suite, record.token_nonce),
+      .counter = static_cast<std::uint32_t>(
+          std::min<std::uint64_t>(record.resume_counter, process_counter_max)),
+      .login_epoch = stored && !stored->needs_replacement ? get_login_epoch(record.epoch) : 0,
+      .keys = {context_.keys.exchange.public_key, context_.keys.signing.public_key},
+      .device_key = derive_certified_keys().public_key,
+      .installation_id = record.installation_id};
+  std::ranges::transform(progress_->proposed_supernodes, request.proposed_supernodes.begin(),
+                         &Address::to_integer);
+  auto encode_plaintext = [this, request](TimePoint /*now*/) mutable {
+    owner_.complete_resume_request(request);
+    return to_bytes(wire::Writer().write(request).get_view());
+  };
+  send_request(now, {.encode_plaintext = std::move(encode_plaintext),
                      .reply_size_max = directory::grant_reply_size_max});
 }
 
@@ -321,6 +368,9 @@ void SignIn::send_password_step(TimePoint now) {
     request.mutable_sign_in()->set_resume_token(
         create_device_record().derive_resume_token(context_.suite, 0));
     request.mutable_sign_in()->set_public_keys(&keys, sizeof(keys));
+    *request.mutable_sign_in()->mutable_device_key() =
+        as_string_view(derive_certified_keys().public_key);
+    request.mutable_sign_in()->set_installation_id(progress_->installation_id);
     *request.mutable_sign_in()->mutable_challenge() = *progress_->challenge;
     record_sent_date(now);
     const auto nearest_index = std::exchange(progress_->nearest_replica_index, std::nullopt);
@@ -354,7 +404,7 @@ void SignIn::send_request(TimePoint now, DirectoryRequest request) {
     request.refresh_key = std::bind_front(&SignIn::refresh_password_key, this);
   }
   request.deadline = progress_->timer;
-  request.attempt_kind = progress_->get_kind();
+  request.attempt_kind = get_attempt_kind();
   request.token = progress_->token;
   request.replica_rotation = progress_->unanswered_attempt_count;
   start_connectivity_probe(now);
@@ -429,7 +479,12 @@ std::optional<ErrorCode> SignIn::accept_grant(TimePoint now, const DirectoryAnsw
         await_commit([this, grant](TimePoint now) { store_final_grant(now, grant); }));
   } else if (!fail_expired_attempt(now)) {
     DeviceRecord record = device_store_.get_record();
-    record.epoch = grant.ticket.claims.epoch;
+    // The directory may have answered an earlier request, which asked for no replacement.
+    const bool needs_replacement = record.certificate && record.certificate->needs_replacement &&
+                                   get_login_epoch(record.epoch) == get_login_epoch(grant.epoch);
+    record.epoch = grant.epoch;
+    record.certificate = create_stored_certificate(grant);
+    record.certificate->needs_replacement = needs_replacement;
     // A password change of the previous session can no longer commit.
     record.next_token_nonce = 0;
     device_store_.queue_record(record);
@@ -456,7 +511,8 @@ void SignIn::store_final_grant(TimePoint now, const Grant& grant) {
   DeviceRecord record = create_device_record();
   record.device = *grant.device;
   record.key_id = grant.key_id;
-  record.epoch = grant.ticket.claims.epoch;
+  record.epoch = grant.epoch;
+  record.certificate = create_stored_certificate(grant);
   record.login_generation = grant.login_generation;
   progress_->final_grant = std::make_shared<Grant>(grant);
   progress_->is_committing = true;
@@ -484,7 +540,7 @@ void SignIn::finish_sign_in(TimePoint now, const Grant& grant) {
     context_.broadcast.handle_notice_holders_lost(now, /*is_hint_update_pending=*/false);
   }
   if (command) {
-    context_.observer.handle_reply(*command, {.epoch = grant.ticket.claims.epoch});
+    context_.observer.handle_reply(*command, {.epoch = grant.epoch});
   }
 }
 
@@ -492,7 +548,7 @@ void SignIn::finish_sign_in(TimePoint now, const Grant& grant) {
 // superseded. Until the write ends, the disk holds both nonces.
 void SignIn::resume_with_next_token(TimePoint now) {
   DeviceRecord record = device_store_.get_record();
-  record.token_nonce = std::exchange(record.next_token_nonce, 0);
+  record.adopt_next_token_nonce();
   device_store_.queue_record(record);
   send_resume(now);
 }
@@ -503,8 +559,9 @@ void SignIn::fail_attempt(TimePoint now, const directory::Failure& failure) {
     Error error = make_directory_error(code, default_retry_after).value();
     if (code == ErrorCode::not_signed_in) {
       error.message =
-          "a sign-out or a password change has revoked this state directory, or the directory was "
-          "restored from data that lacks it; sign in with the password";
+          "a sign-out, a password change or its own later sign-in has revoked this state "
+          "directory, or the directory was restored from data that lacks it; sign in with the "
+          "password";
     }
     report_refusal(now, error);
     const bool was_resume = progress_->is_resume();
@@ -520,7 +577,14 @@ void SignIn::fail_attempt(TimePoint now, const directory::Failure& failure) {
     progress_->unanswered_attempt_count = 0;
   }
   progress_->timer = now + retry_after;
-  report_refusal(now, make_directory_error(failure.code, retry_after).value());
+  report_retry(now, make_directory_error(failure.code, retry_after).value());
+}
+
+void SignIn::report_retry(TimePoint now, const Error& error) {
+  progress_->is_attempt_open = false;
+  if (!is_in_background()) {
+    report_refusal(now, error);
+  }
 }
 
 void SignIn::report_refusal(TimePoint now, const Error& error) {
@@ -535,9 +599,13 @@ void SignIn::report_refusal(TimePoint now, const Error& error) {
 Duration SignIn::draw_backoff() {
   const std::size_t index =
       std::min<std::size_t>(progress_->unanswered_attempt_count++, backoff_bounds.size() - 1);
-  return context_.config.policy.jittered_backoff
-             ? context_.random.draw_duration(1ms, backoff_bounds[index])
-             : fixed_backoff;
+  Duration bound = backoff_bounds[index];
+  if (const auto& stored = device_store_.get_record().certificate; stored && is_in_background()) {
+    bound = std::clamp(stored->supernode_count * background_backoff_per_supernode, bound,
+                       background_backoff_max);
+  }
+  return context_.config.policy.jittered_backoff ? context_.random.draw_duration(1ms, bound)
+                                                 : fixed_backoff;
 }
 
 }  // namespace cedarline::peer

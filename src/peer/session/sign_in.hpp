@@ -24,6 +24,12 @@ class SignIn {
     /// The DeviceStore holds the device that was granted the session.
     virtual void handle_grant(TimePoint now, const directory::SignInGrant& grant) = 0;
     virtual void handle_final_refusal(TimePoint now, ErrorCode code, bool was_resume) = 0;
+    /// The resume's counter is durable, so no other process of this device has it.
+    virtual void handle_counter_stored(TimePoint /*now*/) {}
+    /// Returns whether `signed_in` has been reported. A resume then reports only a final refusal.
+    virtual bool is_session_reported() const { return false; }
+    /// Adds what a restored session has done since the resume began.
+    virtual void complete_resume_request(directory::ResumeRequest& /*request*/) const {}
   };
 
   SignIn(overlay::Context& context, DirectoryClient& client, DeviceStore& device_store,
@@ -31,14 +37,18 @@ class SignIn {
       : context_(context), client_(client), device_store_(device_store), owner_(owner) {}
 
   /// Each cancels the sign-in in progress, or completes it if that is too late. A resume requires
-  /// a stored device.
-  void start_resume(TimePoint now);
+  /// a stored device. That of a restored session `keeps_counter`.
+  void start_resume(TimePoint now, bool keeps_counter = false);
   void start_password_sign_in(TimePoint now, CommandId id, const Command& command);
   void cancel_sign_in(TimePoint now);
 
   bool is_in_progress() const { return progress_ != nullptr; }
   bool is_resuming() const { return progress_ && progress_->is_resume(); }
   bool is_resume_attempt_open() const { return is_resuming() && progress_->is_attempt_open; }
+  /// Returns whether a resume may have committed without this device's knowledge.
+  bool is_resume_unsettled() const {
+    return is_resuming() && (progress_->is_attempt_open || progress_->unanswered_attempt_count > 0);
+  }
   /// Returns null unless a password sign-in is in progress.
   const std::string* get_password_sign_in_user() const {
     return progress_ && !progress_->is_resume() ? &progress_->user_name : nullptr;
@@ -53,7 +63,8 @@ class SignIn {
   void repeat_resume(TimePoint now);
   void fail_resume(TimePoint now, const directory::Failure& failure);
 
-  /// Requires is_in_progress. Ends the back-off after unanswered attempts.
+  /// Both require is_in_progress, and end the back-off after unanswered attempts.
+  void expedite_attempt(TimePoint now);
   void handle_reconnection(TimePoint now);
 
   void handle_timeout(TimePoint now);
@@ -70,8 +81,10 @@ class SignIn {
   struct Progress {
     std::string user_name;
     directory::RequestKey key;
-    /// Of the ephemeral key of a password sign-in.
+    /// Of the ephemeral key of a password sign-in, and of the key for the grant's certificate.
     crypto::Key key_seed{};
+    /// Only of a password sign-in.
+    std::uint64_t installation_id = 0;
     /// The generation of the key, and so of the challenge, is retired.
     bool is_challenge_void = false;
     /// Answered when the first attempt ends.
@@ -104,9 +117,6 @@ class SignIn {
     std::shared_ptr<const Grant> final_grant;
 
     bool is_resume() const { return key.type == directory::DatagramType::resume_request; }
-    overlay::AttemptKind get_kind() const {
-      return is_resume() ? overlay::AttemptKind::resume : overlay::AttemptKind::password_sign_in;
-    }
   };
 
   /// The latest date with which this device has sent a proof for one user.
@@ -116,6 +126,10 @@ class SignIn {
     TimePoint send_time;
   };
 
+  bool is_in_background() const { return progress_->is_resume() && owner_.is_session_reported(); }
+  overlay::AttemptKind get_attempt_kind() const;
+  crypto::SigningKeyPair derive_certified_keys() const;
+  StoredCertificate create_stored_certificate(const Grant& grant) const;
   void record_sent_date(TimePoint now);
   void end_progress(TimePoint now);
   /// Returns the callback of a commit of the open attempt. It calls `next_step` after a success.
@@ -150,6 +164,8 @@ class SignIn {
   void resume_with_next_token(TimePoint now);
 
   void fail_attempt(TimePoint now, const directory::Failure& failure);
+  /// For a refusal that is not final.
+  void report_retry(TimePoint now, const Error& error);
   void report_refusal(TimePoint now, const Error& error);
   Duration draw_backoff();
 

@@ -104,7 +104,7 @@ std::optional<NoticeRelay::Acceptance> NoticeRelay::accept_notice(TimePoint now,
   for (std::size_t index = 0; index < notice->sessions.size(); ++index) {
     const directory::NewSession& session = notice->sessions[index];
     const Key key{notice->recipient.value_or(session.user), session};
-    overlay::SeenSession seen{session.user, Epoch{session.epoch}, session.login_tag};
+    overlay::SeenSession seen{session.user, session.epoch, session.login_tag};
     Entry new_entry{bytes, now + directory::notice_lifetime};
     const bool is_kept = entries_.size() < entries_max || find_client_(key.first) != nullptr;
     Entry& entry = is_kept ? entries_.try_emplace(key, new_entry).first->second : new_entry;
@@ -131,8 +131,7 @@ std::optional<NoticeRelay::Acceptance> NoticeRelay::accept_notice(TimePoint now,
 }
 
 void NoticeRelay::deliver_notice(TimePoint now, const Key& key, Entry& entry) {
-  const overlay::SeenSession session{key.second.user, Epoch{key.second.epoch},
-                                     key.second.login_tag};
+  const overlay::SeenSession session{key.second.user, key.second.epoch, key.second.login_tag};
   if (const overlay::AttachedClient* client = find_client_(key.first);
       client != nullptr && (key.first != session.user || client->session.epoch < session.epoch)) {
     entry.link = client->link;
@@ -175,7 +174,7 @@ void NoticeRelay::handle_location(const Key& key, const std::shared_ptr<const By
                                   const Result<overlay::Location>& location) {
   // The member that has replaced a record tells the old session's supernodes itself.
   const overlay::AddressList supernodes =
-      location && (key.first != key.second.user || location->epoch < Epoch{key.second.epoch})
+      location && (key.first != key.second.user || location->epoch < key.second.epoch)
           ? location->supernodes
           : overlay::AddressList();
   if (const auto match = entries_.find(key); match != entries_.end()) {

@@ -94,8 +94,7 @@ void TakeoverMonitor::handle_notice(TimePoint now, const link::RequestHandle& re
   }
   port_.send_response(now, request, {});
   for (const directory::NewSession& session : notice->sessions) {
-    context_.broadcast.handle_session_seen(now,
-                                           {session.user, Epoch{session.epoch}, session.login_tag});
+    context_.broadcast.handle_session_seen(now, {session.user, session.epoch, session.login_tag});
   }
 }
 

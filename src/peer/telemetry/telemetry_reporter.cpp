@@ -39,14 +39,15 @@ void TelemetryReporter::handle_change(TimePoint now, overlay::Change change) {
     start_time_ = now;
     // A call may fail before a grant has told the network's size.
     state_ = std::make_unique<State>();
-  } else if (change == overlay::Change::signed_in) {
+  } else if ((change == overlay::Change::signed_in && session_.has_grant()) ||
+             change == overlay::Change::session_resumed) {
     handle_sign_in(now);
   }
   update_reachability(now);
 }
 
 void TelemetryReporter::handle_sign_in(TimePoint now) {
-  if (session_.get_session() == nullptr || !is_in_sample(session_.get_supernode_count_at_grant())) {
+  if (!session_.has_grant() || !is_in_sample(session_.get_supernode_count_at_grant())) {
     leave_sample();
     return;
   }
@@ -106,14 +107,14 @@ void TelemetryReporter::leave_sample() {
 }
 
 void TelemetryReporter::request_report(TimePoint now) {
-  if (session_.get_session() != nullptr) {
+  if (session_.has_grant()) {
     const Duration delay = context_.random.draw_duration(report_delay_min, report_delay_max);
     report_time_ = std::min(report_time_, std::max(now + delay, state_->earliest_report_time));
   }
 }
 
 void TelemetryReporter::handle_timeout(TimePoint now) {
-  if (session_.get_session() == nullptr) {
+  if (!session_.has_grant()) {
     report_time_ = no_deadline;
     return;
   }
@@ -157,7 +158,7 @@ void TelemetryReporter::send_report(TimePoint now) {
 }
 
 bool TelemetryReporter::try_handle_reply(TimePoint now, ByteView datagram) {
-  if (!state_ || !state_->nonce || session_.get_session() == nullptr) {
+  if (!state_ || !state_->nonce || !session_.has_grant()) {
     return false;
   }
   const auto answer = directory::parse_answer(datagram);

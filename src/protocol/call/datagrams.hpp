@@ -42,7 +42,7 @@ enum class MediaType : std::uint8_t {
 inline constexpr std::size_t prefix_size = wire::header_size + sizeof(Token);
 inline constexpr std::size_t notice_size = prefix_size + sizeof(Cookie) + wire::address_size;
 inline constexpr std::size_t signal_prefix_size = prefix_size + sizeof(Cookie) + sizeof(UserId);
-inline constexpr std::size_t signal_payload_size_max = 512;
+inline constexpr std::size_t signal_payload_size_max = 608;
 /// A packet number and a timestamp.
 inline constexpr std::size_t packet_header_size = sizeof(std::uint32_t) + sizeof(std::uint16_t);
 /// The header, a frame type and an authentication tag.

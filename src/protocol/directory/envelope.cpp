@@ -58,6 +58,9 @@ wire::Writer encode_request(const crypto::Suite& suite, const RequestKey& key,
   writer.write(header);
   if (key.type != DatagramType::probe_request) {
     std::visit([&](const auto& id) { writer.write(id); }, key.id);
+    if (key.type == DatagramType::session_request) {
+      writer.write(static_cast<std::uint8_t>(key.is_restored));
+    }
     writer.write(history_version, static_cast<std::uint16_t>(plaintext.size()));
     write_ciphertext(writer, 0, suite, key.key, header.nonce, plaintext);
   }
@@ -74,6 +77,8 @@ std::optional<RequestEnvelope> parse_request(ByteView datagram) {
   if (*type != DatagramType::probe_request) {
     request.key_id = *type == DatagramType::password_request ? KeyId(reader.read<ExchangeId>())
                                                              : KeyId(reader.read<CredentialId>());
+    request.is_restored =
+        *type == DatagramType::session_request && reader.read<std::uint8_t>() != 0;
     request.history_version = reader.read<std::uint32_t>();
     const std::size_t plaintext_size = reader.read<std::uint16_t>();
     request.associated_data = datagram.first(datagram.size() - reader.get_remaining_size());

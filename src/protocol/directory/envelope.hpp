@@ -50,6 +50,8 @@ struct RequestKey {
   DatagramType type{};
   KeyId id;
   crypto::Key key{};
+  /// For the session_request of a restored session: `id` names a device.
+  bool is_restored = false;
 };
 
 struct RequestEnvelope {
@@ -58,6 +60,8 @@ struct RequestEnvelope {
   /// overlay::History::get_version of the client. A probe has none.
   std::uint32_t history_version = 0;
   KeyId key_id;
+  /// As in RequestKey.
+  bool is_restored = false;
   ByteView associated_data;
   ByteView ciphertext;
 };

@@ -26,7 +26,7 @@ void write_reply_status(wire::Writer& writer, const std::optional<Failure>& fail
                                            : ReplyStatus::failure,
                failure->code,
                static_cast<std::uint32_t>(to_milliseconds(failure->retry_after).count()));
-  writer.write(failure->stored_epoch, failure->login_tag);
+  writer.write(failure->stored_epoch, failure->installation_id, failure->login_tag);
 }
 
 std::optional<Failure> read_reply_status(wire::Reader& reader) {
@@ -40,13 +40,14 @@ std::optional<Failure> read_reply_status(wire::Reader& reader) {
                  .retry_after = std::chrono::milliseconds(reader.read<std::uint32_t>()),
                  .is_outcome_unknown = status != ReplyStatus::failure,
                  .stored_epoch = reader.read<std::uint32_t>(),
+                 .installation_id = reader.read<std::uint64_t>(),
                  .login_tag = reader.read<crypto::LoginTag>()};
 }
 
 void write_grant(wire::Writer& writer, const SignInGrant& grant) {
-  crypto::write_ticket(writer, grant.ticket);
-  writer.write(grant.session, grant.list_version, grant.supernode_count, grant.key_id,
-               grant.chosen_presence, grant.presence_epoch,
+  crypto::write_certificate(writer, grant.certificate);
+  writer.write(grant.epoch, grant.login_tag, grant.session, grant.list_version, grant.epoch_floor,
+               grant.supernode_count, grant.key_id, grant.chosen_presence, grant.presence_epoch,
                static_cast<std::uint8_t>(grant.supernodes.size()));
   for (const Address& supernode : grant.supernodes) {
     writer.write(supernode);
@@ -58,13 +59,16 @@ void write_grant(wire::Writer& writer, const SignInGrant& grant) {
 
 std::optional<SignInGrant> parse_grant(ByteView body) {
   wire::Reader reader(body);
-  const auto ticket = crypto::read_ticket(reader);
-  if (!ticket) {
+  const auto certificate = crypto::read_certificate(reader);
+  if (!certificate) {
     return std::nullopt;
   }
-  SignInGrant grant{.ticket = *ticket,
+  SignInGrant grant{.certificate = *certificate,
+                    .epoch = reader.read<Epoch>(),
+                    .login_tag = reader.read<crypto::LoginTag>(),
                     .session = reader.read<Credential>(),
                     .list_version = reader.read<std::uint32_t>(),
+                    .epoch_floor = reader.read<std::uint32_t>(),
                     .supernode_count = reader.read<std::uint32_t>(),
                     .key_id = reader.read<std::uint32_t>(),
                     .chosen_presence = reader.read<Presence>(),

@@ -36,9 +36,18 @@ struct SessionPublicKeys {
 struct ResumeRequest {
   /// From derive_resume_token.
   std::uint64_t resume_token = 0;
-  /// Rises with each process start; below 2^32.
-  std::uint64_t counter = 0;
+  /// Rises with each process start; below process_counter_max.
+  std::uint32_t counter = 0;
+  /// Of the device's certificate. Any but the row's, such as 0, asks for a replacement.
+  std::uint32_t login_epoch = 0;
   SessionPublicKeys keys;
+  /// For the grant's certificate.
+  crypto::PublicKey device_key{};
+  /// As in proto::PasswordSignIn. A replacement stores it.
+  std::uint64_t installation_id = 0;
+  /// Of a call that the restored session already has; otherwise 0.
+  UserId call_party{};
+  std::uint64_t application_version = 0;
   /// Address::to_integer of the supernodes to which the device is already opening links, or 0.
   std::array<std::uint64_t, attachments_max> proposed_supernodes{};
 };
@@ -55,15 +64,20 @@ struct Credential {
 };
 
 struct SignInGrant {
-  crypto::Ticket ticket;
+  crypto::Certificate certificate;
+  /// These two are for the ticket.
+  Epoch epoch{};
+  crypto::LoginTag login_tag{};
   Credential session;
   /// Only after a password sign-in.
   std::optional<Credential> device;
-  /// As in proto::Access. It is 0, which matches no cache, in the first session after a loss.
+  /// These two are as in proto::Response.
   std::uint32_t list_version = 0;
+  std::uint32_t epoch_floor = 0;
   std::uint32_t supernode_count = 0;
   AddressSample supernodes;
-  /// get_key_prefix of the directory key whose generation has issued the secrets and the ticket.
+  /// get_key_prefix of the directory key whose generation has issued the secrets and the
+  /// certificate.
   std::uint32_t key_id = 0;
   /// The account's; `offline` until the first choice.
   Presence chosen_presence = Presence::offline;
@@ -72,16 +86,17 @@ struct SignInGrant {
 };
 
 inline constexpr std::size_t grant_reply_size_max =
-    3 + crypto::ticket_size_max + 2 * sizeof(Credential) + 3 * sizeof(std::uint32_t) +
-    sizeof(Epoch) + sample_size_max * wire::address_size;
+    3 + crypto::certificate_size_max + 2 * sizeof(Credential) + 5 * sizeof(std::uint32_t) +
+    2 * sizeof(Epoch) + sample_size_max * wire::address_size;
 
 struct Failure {
   ErrorCode code{};
   Duration retry_after{};
   /// For the write of a replaced session: an earlier transmission may have been applied.
   bool is_outcome_unknown = false;
-  /// For a resume or renewal of a device that is not the owner: the epoch of the stored session.
+  /// For a device that is not the owner: the epoch and the installation of the last login.
   std::uint32_t stored_epoch = 0;
+  std::uint64_t installation_id = 0;
   /// With `superseded`: that of the stored session.
   crypto::LoginTag login_tag{};
 };

@@ -28,6 +28,12 @@ bool is_write(const Request& request) {
          request.has_change_password() || request.has_replace_presence_key();
 }
 
+bool is_served_before_grant(const Request& request) {
+  return request.has_get_permit() || request.has_get_location() || request.has_get_supernodes() ||
+         request.has_report_role() || request.has_validate_session() || request.has_get_access() ||
+         request.has_sign_out();
+}
+
 std::size_t get_reply_size_max(const Request& request) {
   switch (request.operation_case()) {
     case Request::kGetPage:

@@ -54,7 +54,7 @@ std::optional<TakeoverNotice> verify_notice(const crypto::Suite& suite,
   }
   while (reader.get_remaining_size() >= notice_session_size) {
     notice.sessions.push_back(
-        {reader.read<UserId>(), reader.read<std::uint32_t>(), reader.read<crypto::LoginTag>()});
+        {reader.read<UserId>(), reader.read<Epoch>(), reader.read<crypto::LoginTag>()});
   }
   return notice;
 }

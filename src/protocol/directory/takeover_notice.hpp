@@ -12,7 +12,7 @@
 
 namespace cedarline::directory {
 
-inline constexpr std::size_t notice_sessions_max = 64;
+inline constexpr std::size_t notice_sessions_max = 54;
 /// How long a replica repeats an unacknowledged notice, and a supernode keeps an undelivered one.
 inline constexpr Duration notice_lifetime = 60s;
 /// Each end of a call validates both sessions at least this often.
@@ -20,7 +20,7 @@ inline constexpr Duration call_validation_interval_max = 60s;
 
 struct NewSession {
   UserId user{};
-  std::uint32_t epoch = 0;
+  Epoch epoch{};
   crypto::LoginTag login_tag{};
   auto operator<=>(const NewSession&) const = default;
 };

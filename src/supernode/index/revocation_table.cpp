@@ -37,7 +37,7 @@ std::optional<link::SessionId> RevocationTable::handle_notice(TimePoint now, con
     ++context_.drops.unauthenticated;
     return std::nullopt;
   }
-  const link::SessionId session{notice->sessions[0].user, Epoch{notice->sessions[0].epoch}};
+  const link::SessionId session{notice->sessions[0].user, notice->sessions[0].epoch};
   if (!membership_.get_hosted_range().contains(get_position(session.user))) {
     return session;
   }
@@ -63,7 +63,7 @@ const RevocationTable::Entry* RevocationTable::find_revocation(
     const link::SessionId& session) const {
   const auto match = entries_.find(session.user);
   // `restore` and `recover` may have lost a login of an earlier history.
-  const Epoch history_start{context_.config.network.history.number};
+  const Epoch history_start = make_epoch(context_.config.network.history.number);
   return match != entries_.end() && match->second.epoch > std::max(session.epoch, history_start)
              ? &match->second
              : nullptr;

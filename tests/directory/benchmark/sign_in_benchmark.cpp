@@ -46,7 +46,10 @@ class Tier final : private Transport, private ReplicatedLog, private KeyValueSto
     wire::Writer plaintext;
     add_request({DatagramType::resume_request, device,
                  authority_.derive_device_secret(keys_.generations[0], device)},
-                plaintext.write(ResumeRequest{.counter = ++resume_counter_}).get_view());
+                plaintext
+                    .write(ResumeRequest{.counter = ++resume_counters_[index],
+                                         .login_epoch = generations_[index]})
+                    .get_view());
   }
 
   void add_password_sign_in(std::size_t index) {
@@ -58,6 +61,7 @@ class Tier final : private Transport, private ReplicatedLog, private KeyValueSto
     request.set_user_name(get_user_name(index));
     request.mutable_sign_in()->mutable_proof()->resize(sizeof(PasswordProof));
     request.mutable_sign_in()->mutable_public_keys()->resize(sizeof(SessionPublicKeys));
+    request.mutable_sign_in()->mutable_device_key()->resize(sizeof(crypto::PublicKey));
     request.mutable_sign_in()->mutable_challenge()->set_generation(generation);
     request.mutable_sign_in()->mutable_challenge()->set_clock_era(1);
     request.mutable_sign_in()->mutable_challenge()->set_tag(tag.data(), tag.size());
@@ -120,7 +124,7 @@ class Tier final : private Transport, private ReplicatedLog, private KeyValueSto
       authority_.derive_request_key(keys_.generations[0], {.key_id = exchange_}).value()};
   std::vector<std::uint32_t> generations_ = std::vector<std::uint32_t>(user_count);
   std::size_t user_index_ = 0;
-  std::uint64_t resume_counter_ = 0;
+  std::vector<std::uint32_t> resume_counters_ = std::vector<std::uint32_t>(user_count);
   TimePoint now_;
   std::vector<std::unique_ptr<Directory>> replicas_;
   std::vector<Bytes> requests_;

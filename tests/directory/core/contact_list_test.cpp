@@ -198,7 +198,7 @@ TEST(FaultyLogTest, EachCommandIsAppliedOnceDespiteLossDuplicationReorderingAndR
       world.cluster.restart_replica(round % 3);
       ann.restart_process();
       ASSERT_TRUE(ann.wait_until_signed_in(60s));
-      ASSERT_EQ(ann.get_session_id().epoch, Epoch{1 + round});
+      ASSERT_EQ(ann.get_session_id().epoch, make_epoch(1, round));
     }
     for (auto& replica : replicas) {
       std::erase_if(replica.store.values, [](const auto& pair) { return pair.first[0] == 'p'; });

@@ -43,8 +43,9 @@ class FrontEndThreadsTest : public testing::Test, private ReplicatedLog {
       *request.mutable_sign_in()->mutable_challenge() = response.value().challenge();
       request.mutable_sign_in()->set_proof(proof.data(), proof.size());
       request.mutable_sign_in()->mutable_public_keys()->resize(sizeof(SessionPublicKeys));
+      request.mutable_sign_in()->mutable_device_key()->resize(sizeof(crypto::PublicKey));
       return run_request(request).map(
-          [](const Bytes& body) { return parse_grant(body).value().ticket.claims.epoch; });
+          [](const Bytes& body) { return parse_grant(body).value().epoch; });
     }
 
    private:

@@ -166,7 +166,7 @@ TEST_P(LoginOrderTest, HostThatReturnsAfterTheNewEraProvesThatLoginIsNewer) {
 
 TEST_F(LoginOrderTest, StoredDateInTheFutureLocksNobodyOut) {
   for (DirectoryCluster::Replica& replica : cluster.replicas) {
-    directory::LoginTimes(replica.store).record_login(crypto::derive_user_id("ann"), {1, 24h});
+    directory::LoginTimes(replica.store).record_login(crypto::derive_user_id("ann"), {1, 24h}, 0);
   }
   EXPECT_FALSE(newer.run_command(sign_in).error);
 }

@@ -142,11 +142,11 @@ TEST_F(RestoreTest, VersionsOfAnUnchangedAccountExceedThoseOfItsLostChanges) {
   EXPECT_GT(list.list_version, lost.list_version);
   EXPECT_GT(list.own_presence_key.version, lost.own_presence_key.version);
 
-  for (const std::uint32_t expected_version : {0U, list.list_version}) {
-    device.restart_process();
-    ASSERT_TRUE(device.wait_until_signed_in(reply_deadline));
-    EXPECT_EQ(device.get_session().get_session()->list_version, expected_version);
-  }
+  device.restart_process();
+  ASSERT_TRUE(device.wait_until_signed_in(reply_deadline));
+  EXPECT_EQ(device.get_session().get_session()->list_version, list.list_version);
+  EXPECT_EQ(device.get_session().get_session()->epoch_floor, list.epoch_floor);
+  EXPECT_GT(list.epoch_floor, lost.access.epoch_floor);
 }
 
 TEST_F(RestoreTest, OnlyACurrentContactGetsTheKeyThatARunningDeviceHasFromTheLostHistory) {
@@ -187,7 +187,7 @@ TEST_F(RestoreTest, FloorOfAnEarlierReleaseChangesNoVersionOrPresenceKey) {
   }
   cluster.restart_replicas();
   SessionDevice& ann = add_signed_in_device("ann");
-  EXPECT_EQ(ann.get_session_id().epoch, Epoch{1001});
+  EXPECT_EQ(ann.get_session_id().epoch, make_epoch(1001));
   EXPECT_EQ(ann.get_session().get_session()->list_version, before.list_version);
   const overlay::ContactList after = fetch_list(ann).value();
   EXPECT_EQ(after.list_version, before.list_version);

@@ -134,7 +134,7 @@ TEST_F(TakeoverTest, ReplayedSignInsChangeNothing) {
   SessionDevice& new_device = add_signed_in_device("ann");
   replay_packets(packets);
   EXPECT_TRUE(can_ring(new_device));
-  EXPECT_EQ(fetch_location(new_device, "ann").value().epoch, Epoch{4});
+  EXPECT_EQ(fetch_location(new_device, "ann").value().epoch, make_epoch(2));
 }
 
 TEST_F(TakeoverTest, ReplacedDeviceCannotResumeOrWrite) {
@@ -239,7 +239,7 @@ TEST_F(TakeoverTest, NewerLoginWinsWhenOlderOneCommitsAfterItsChallenge) {
   const CommandId sign_in = newer.start_command(make_sign_in("ann"));
   network.run_for(1s);
   replay_packets(delayed);
-  EXPECT_EQ(newer.replies.at(sign_in).epoch, Epoch{2});
+  EXPECT_EQ(newer.replies.at(sign_in).epoch, make_epoch(2));
   EXPECT_TRUE(can_ring(newer));
 }
 
@@ -257,7 +257,7 @@ TEST_F(TakeoverTest, DelayedCommitDoesNotMakeOlderLoginLookNewer) {
   ASSERT_TRUE(newer.run_command(make_sign_in("ann")).error);
   replay_packets(delayed);
   ASSERT_TRUE(newer.wait_until_signed_in(60s));
-  EXPECT_EQ(newer.get_session_id().epoch, Epoch{2});
+  EXPECT_EQ(newer.get_session_id().epoch, make_epoch(2));
 }
 
 TEST_F(TakeoverTest, RepeatedCommandCountsAsNewerThanTheLoginThatItDuplicates) {
@@ -275,7 +275,7 @@ TEST_F(TakeoverTest, RepeatedCommandCountsAsNewerThanTheLoginThatItDuplicates) {
 
   std::vector<Packet> lost;
   record_packets(other, lost, false);
-  ASSERT_EQ(repeater.run_command(make_sign_in("ann")).epoch, Epoch{1});
+  ASSERT_EQ(repeater.run_command(make_sign_in("ann")).epoch, make_epoch(1));
   network.filter = nullptr;
   EXPECT_FALSE(other.wait_until_signed_in(60s));
   EXPECT_TRUE(can_ring(repeater));
@@ -295,7 +295,7 @@ TEST_F(TakeoverTest, RepeatedCommandVoidsTheChallengeOfOlderLogin) {
   ASSERT_TRUE(other.run_command(make_sign_in("ann")).error);
 
   network.filter = nullptr;
-  ASSERT_EQ(repeater.run_command(make_sign_in("ann")).epoch, Epoch{1});
+  ASSERT_EQ(repeater.run_command(make_sign_in("ann")).epoch, make_epoch(1));
   EXPECT_FALSE(other.wait_until_signed_in(60s));
   EXPECT_TRUE(can_ring(repeater));
 }

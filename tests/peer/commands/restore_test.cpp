@@ -193,10 +193,8 @@ class LostSessionTest : public RunningPeerRestoreTest {
   DirectoryCluster::Backup backup = cluster.create_backup();
 };
 
-TEST_F(LostSessionTest, FirstCallFailsAsNotSignedIn) {
+TEST_F(LostSessionTest, FirstCallRingsOnTheCertificateThatTheBackupHas) {
   restore_unnoticed();
-  EXPECT_EQ(get_outcome(ann->run_command({call, "bob"})), ErrorCode::not_signed_in);
-  ASSERT_TRUE(wait_until_signed_in(*ann));
   EXPECT_EQ(get_outcome(ann->run_command({call, "bob"})), ok);
 }
 

@@ -31,12 +31,12 @@ class ModelRun : private CommandWorld {
   }
 
   void run_round(bool has_faults) {
-    const std::ptrdiff_t takeover_count = device_->count_events(EventKind::superseded);
+    const std::ptrdiff_t revocation_count = count_revocations();
     const std::vector<GivenCommand> commands = give_commands(has_faults);
     network.run_for(random_.draw_duration({}, reply_deadline));
     remove_faults();
     network.run_for(recovery_duration);
-    const bool may_lose_session = device_->count_events(EventKind::superseded) > takeover_count;
+    const bool may_lose_session = count_revocations() > revocation_count;
     ASSERT_TRUE(has_faults || !may_lose_session);
     for (const GivenCommand& given : commands) {
       const Reply& reply = device_->replies.at(given.id);
@@ -65,6 +65,14 @@ class ModelRun : private CommandWorld {
     TimePoint time;
     std::string required_user;
   };
+
+  /// A sign-in that commits and then fails, or is cancelled, revokes the stored session.
+  std::ptrdiff_t count_revocations() const {
+    return std::ranges::count_if(device_->events, [](const Event& event) {
+      return event.kind == EventKind::superseded || (event.kind == EventKind::sign_in_refused &&
+                                                     event.error.code == ErrorCode::not_signed_in);
+    });
+  }
 
   const char* draw_name(std::span<const char* const> names) {
     return names[random_.draw_below(names.size())];

@@ -18,6 +18,12 @@ class SessionEndTest : public testing::Test, public CommandWorld {
     CEDARLINE_CHECK(match != peer.events.end());
     return *match;
   }
+
+  static void expect_own_login_to_be_reported(const WholePeer& peer) {
+    EXPECT_EQ(peer.events.back().kind, EventKind::sign_in_refused);
+    EXPECT_EQ(peer.events.back().error.code, ErrorCode::not_signed_in);
+    EXPECT_EQ(peer.count_events(EventKind::superseded), 0);
+  }
 };
 
 TEST_F(SessionEndTest, DeviceThatWasReplacedWhileOffReportsItsLastEpoch) {
@@ -28,7 +34,7 @@ TEST_F(SessionEndTest, DeviceThatWasReplacedWhileOffReportsItsLastEpoch) {
   add_user("ann");
   device.start_process();
   network.run_for(reply_deadline);
-  EXPECT_EQ(find_event(device, EventKind::superseded).epoch, Epoch{2});
+  EXPECT_EQ(find_event(device, EventKind::superseded).epoch, make_epoch(1, 1));
 }
 
 TEST_F(SessionEndTest, GrantThatArrivesDuringASuspendIsNotUsed) {
@@ -127,7 +133,7 @@ TEST_F(SessionEndTest, DeviceThatIsKilledBeforeItsRepeatedGrantReportsTheLostSes
   ASSERT_TRUE(network.run_until([&] { return !device.get_status().is_signed_in; }, reply_deadline));
   restart_peer(device);
   network.run_for(reply_deadline);
-  EXPECT_EQ(device.count_events(EventKind::superseded), 1);
+  expect_own_login_to_be_reported(device);
 }
 
 /// Repeats ann's sign-in, whose notice arrives and whose grant is lost.
@@ -152,7 +158,7 @@ class LostGrantTest : public SessionEndTest {
     network.filter = nullptr;
     restart_peer(*device_);
     network.run_for(reply_deadline);
-    EXPECT_EQ(device_->count_events(EventKind::superseded), 1);
+    expect_own_login_to_be_reported(*device_);
   }
 
   WholePeer* device_ = nullptr;
@@ -195,7 +201,7 @@ TEST_F(LostGrantTest, RefusalOfTheNextSignInReportsTheLostSession) {
   ASSERT_EQ(get_outcome(device_->run_command(make_sign_in("bob", "wrong"))),
             ErrorCode::wrong_password);
   network.run_for(reply_deadline);
-  EXPECT_EQ(device_->count_events(EventKind::superseded), 1);
+  expect_own_login_to_be_reported(*device_);
 }
 
 TEST_F(SessionEndTest, SnapshotOfTheStateIsStaleAndNotSuperseded) {

@@ -149,7 +149,7 @@ TEST_F(NetworkUpdateTest, RotationFailsNoCallAndEndsNoSession) {
   EXPECT_EQ(caller.count_events(EventKind::call_ended), 0);
   EXPECT_EQ(count_renewals(), peers_.size());
   for (const WholePeer& peer : peers_) {
-    EXPECT_EQ(peer.get_status().epoch, Epoch{1});
+    EXPECT_EQ(peer.get_status().epoch, make_epoch(1));
   }
 }
 
@@ -195,7 +195,7 @@ TEST_F(NetworkUpdateTest, ClientThatWasSuspendedForARotationKeepsItsSession) {
   EXPECT_FALSE(ann.run_command({.kind = update_profile, .display_name = "Ann"}).error);
   network_.run_for(30s);
   check_call(add_user("bob"), ann);
-  EXPECT_EQ(ann.get_status().epoch, Epoch{1});
+  EXPECT_EQ(ann.get_status().epoch, make_epoch(1));
 }
 
 TEST_F(NetworkUpdateTest, TunnelledClientThatWasSuspendedForARotationKeepsItsSession) {
@@ -206,7 +206,7 @@ TEST_F(NetworkUpdateTest, TunnelledClientThatWasSuspendedForARotationKeepsItsSes
   ASSERT_FALSE(ann.run_command({.kind = update_profile, .display_name = "Ann"}).error);
   EXPECT_EQ(ann.get_status().supernodes.size(), 3);
   check_call(add_user("bob"), ann);
-  EXPECT_EQ(ann.get_status().epoch, Epoch{1});
+  EXPECT_EQ(ann.get_status().epoch, make_epoch(1));
 }
 
 TEST_F(NetworkUpdateTest, ClientOfASupernodeWithoutDirectoryRenewsThroughAnotherOne) {
@@ -225,7 +225,7 @@ TEST_F(NetworkUpdateTest, ClientOfASupernodeWithoutDirectoryRenewsThroughAnother
   network_.run_for(1min);
   ASSERT_FALSE(ann.run_command({.kind = update_profile, .display_name = "Ann"}).error);
   check_call(add_user("bob"), ann);
-  EXPECT_EQ(ann.get_status().epoch, Epoch{1});
+  EXPECT_EQ(ann.get_status().epoch, make_epoch(1));
 }
 
 TEST_F(NetworkUpdateTest, FirstTunnelledWriteAvoidsAttachmentsWithoutDirectory) {
@@ -270,7 +270,7 @@ TEST_F(NetworkUpdateTest, TunnelledClientSignsInWithThePasswordAfterMissingARota
   WholePeer& ann = add_user("ann");
   block_replicas(ann);
   suspend_for_rotation(ann);
-  ASSERT_EQ(ann.run_command({sign_in, "ann", password}).epoch, Epoch{2});
+  ASSERT_EQ(ann.run_command({sign_in, "ann", password}).epoch, make_epoch(2));
   ASSERT_TRUE(ann.wait_until_attached(reply_deadline));
   check_call(add_user("bob"), ann);
 }
@@ -336,7 +336,7 @@ TEST_F(NetworkUpdateTest, FalseTicketRejectionMakesNoLinkAnonymous) {
 TEST_F(NetworkUpdateTest, PasswordSignInWithAnOutdatedFileSucceedsInItsFirstAttempt) {
   add_user("ann");
   rotate_keys();
-  EXPECT_EQ(add_peer().run_command({sign_in, "ann", password}).epoch, Epoch{2});
+  EXPECT_EQ(add_peer().run_command({sign_in, "ann", password}).epoch, make_epoch(2));
 }
 
 TEST_F(NetworkUpdateTest, ReplacedDeviceLearnsItsReplacementAfterARotation) {
@@ -373,7 +373,7 @@ TEST_F(NetworkUpdateTest, ClientThatWasSuspendedForARotationAndAMoveLearnsFromAS
   network_.run_for(15s);
   ASSERT_FALSE(ann.run_command({.kind = update_profile, .display_name = "Ann"}).error);
   check_call(bob, ann);
-  EXPECT_EQ(ann.get_status().epoch, Epoch{1});
+  EXPECT_EQ(ann.get_status().epoch, make_epoch(1));
 }
 
 TEST_F(NetworkUpdateTest, LearnedConfigurationSurvivesARestartUntilTheFileHasAnotherSigningKey) {

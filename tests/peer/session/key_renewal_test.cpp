@@ -72,6 +72,7 @@ class KeyRenewalTest : public testing::Test, public DirectoryWorld {
         directory::derive_password_verifier(cluster.suite, {}), false));
     sign_in.set_resume_token(forged_resume_token_);
     sign_in.mutable_proof()->resize(sizeof(directory::PasswordProof));
+    sign_in.mutable_device_key()->resize(sizeof(crypto::PublicKey));
     sign_in.mutable_public_keys()->resize(sizeof(directory::SessionPublicKeys));
     return try_request(request);
   }
@@ -112,7 +113,7 @@ TEST_F(KeyRenewalTest, SignInWhoseGrantWasLostIsNotRefusedByItsOwnCommit) {
     return packet.destination.address != device.host.address;
   };
   network.run_for(reply_deadline);
-  ASSERT_EQ(fetch_location(ann_, "bob").value().epoch, Epoch{1});
+  ASSERT_EQ(fetch_location(ann_, "bob").value().epoch, make_epoch(1));
   cluster.keys.network_serial = 1;
   retire_keys();
   network.one_way_delay = 10ms;

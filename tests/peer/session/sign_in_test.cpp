@@ -17,7 +17,7 @@ TEST_F(SignInTest, CreatedAccountSignsInAndGetsVerifiableTicket) {
   const Command create{.kind = CommandKind::create_account, .user = "new", .password = password};
   EXPECT_FALSE(device.run_command(create).error);
   EXPECT_EQ(get_error_code(device.run_command(create)), ErrorCode::account_exists);
-  EXPECT_EQ(device.run_command(make_sign_in("new")).epoch, Epoch{1});
+  EXPECT_EQ(device.run_command(make_sign_in("new")).epoch, make_epoch(1));
 
   const crypto::Ticket& ticket = device.get_session().get_session()->ticket;
   EXPECT_TRUE(crypto::verify_ticket(cluster.suite, cluster.config.network.ticket_keys, ticket));
@@ -74,7 +74,7 @@ TEST_F(SignInTest, ResumeTakesOneRoundTripAndNoStoreRead) {
   }
   device.restart_process();
   ASSERT_TRUE(device.wait_until_signed_in(2 * network.one_way_delay + 10ms));
-  EXPECT_EQ(device.get_session_id().epoch, Epoch{2});
+  EXPECT_EQ(device.get_session_id().epoch, make_epoch(1, 1));
   for (const auto& replica : cluster.replicas) {
     EXPECT_EQ(replica.store.read_count, 0);
   }
@@ -233,7 +233,7 @@ TEST_F(SignInTest, SessionNewerThanRestoredBackupResumesAtHigherEpoch) {
   cluster.restart_replicas();
   EXPECT_FALSE(can_ring(device));
   ASSERT_TRUE(device.wait_until_signed_in(reply_deadline));
-  EXPECT_GT(device.get_session_id().epoch, Epoch{2});
+  EXPECT_GT(device.get_session_id().epoch, make_epoch(1, 1));
 }
 
 }  // namespace

@@ -269,7 +269,7 @@ TEST_F(TakeoverNoticeTest, PermitsForOtherCallersDoNotEvictTheParty) {
   for (int index = 0; index < 80; ++index) {
     ASSERT_TRUE(change_list(callee, CommandKind::block_user, "user" + std::to_string(index)));
   }
-  ASSERT_TRUE(request_permit(callee, {crypto::derive_user_id("bob"), Epoch{1}}));
+  ASSERT_TRUE(request_permit(callee, {crypto::derive_user_id("bob"), make_epoch(1)}));
   for (int index = 0; index < 100; ++index) {
     ASSERT_EQ(request_permit(callee, devices[index].get_session_id()).has_value(), index >= 80);
   }
@@ -345,7 +345,7 @@ TEST_F(TakeoverNoticeTest, EarlierNoticesDoNotDisplaceTheLookupOfANewOne) {
   for (std::uint32_t number = 1; number <= 2100; ++number) {
     const Bytes notice =
         directory::sign_notice(cluster.suite, cluster.keys.generations.front().ticket_keys,
-                               {UserId{number}, {{UserId{number}, 2}}});
+                               {UserId{number}, {{UserId{number}, make_epoch(2)}}});
     for (PeerDevice& peer : peers) {
       cluster.replicas[0].host.send({peer.host.address},
                                     directory::encode_notice_datagram({1, 1, notice}).get_view());
@@ -707,8 +707,8 @@ TEST_F(TakeoverNoticeTest, DeviceThatReturnsInAnOutageLearnsWhenTheDirectoryIsBa
 
 TEST_F(TakeoverNoticeTest, NoticeWithAnotherKeyEndsNothing) {
   const auto send_notices = [&](const crypto::SigningKeyPair& keys) {
-    const Bytes notice =
-        directory::sign_notice(cluster.suite, keys, {{}, {{crypto::derive_user_id("ann"), 2}}});
+    const Bytes notice = directory::sign_notice(
+        cluster.suite, keys, {{}, {{crypto::derive_user_id("ann"), make_epoch(2)}}});
     for (PeerDevice& peer : peers) {
       cluster.replicas[0].host.send({peer.host.address},
                                     directory::encode_notice_datagram({1, 1, notice}).get_view());

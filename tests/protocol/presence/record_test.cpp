@@ -8,7 +8,8 @@ namespace {
 struct PresenceRecordTest : testing::Test {
   PresenceRecordTest() {
     record.ticket.claims = {UserId{7}, record.version.epoch, {}, keys.public_key};
-    record.ticket.depth = crypto::ticket_depth_max;
+    record.ticket.certificate.claims.user = UserId{7};
+    record.ticket.certificate.depth = crypto::certificate_depth_max;
     encrypt_presence(suite, presence_key, record.version, Presence::busy, record.body);
     record.signature = sign_body(suite, keys, record.get_user(), record.version, record.body);
   }

@@ -3,6 +3,7 @@
 #include "protocol/presence/lag_bound.hpp"
 #include "supernode/index/group.hpp"
 #include "support/presence_network.hpp"
+#include "support/tickets.hpp"
 
 namespace cedarline::test {
 namespace {

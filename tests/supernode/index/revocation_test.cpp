@@ -22,7 +22,7 @@ struct RevocationTest : testing::TestWithParam<std::size_t>, PresenceNetwork {
   void announce_login(const crypto::Key& signing_seed = {1}) {
     const UserId user = ann->ticket.claims.user;
     const Bytes notice = directory::sign_notice(*suite, suite->derive_signing_keys(signing_seed),
-                                                {user, {{user, 2}}});
+                                                {user, {{user, Epoch{2}}}});
     overlay::SeenSession session{user, Epoch{2}};
     session.signed_notice = notice;
     supernodes.back().index.handle_session_seen(network.now, session);

@@ -1,0 +1,31 @@
+# Certificates: a session that outlives its process
+
+## Problem
+
+The directory signed each process's ticket, so a restarted device could do nothing until it had resumed. In `flash-storm`, 18,000
+clients wait for 500 sign-in slots a second, and 10% of calls failed. Without a directory, a restarted device stayed out.
+[The model](witness-model.md) has the rules; this entry has what coding them changed.
+
+## Decisions
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| What orders sessions | One `Epoch`: login epoch × 2²¹ + counter, so the index, links and calls compare one number as before | A pair: every comparison and record changes |
+| What a replacement is conditional on | The resume token and an unused counter, as a resume was. A resume that names another login epoch than the row's *is* a replacement (`resumes.pml`) | The model's "current key", with a new token for each replacement. The device must store a pending token, and a `restore` of a backup from before the upgrade would ask every user for the password |
+| Where the certified key is bound | Nowhere. Each grant certifies a fresh key for the row's owner | In the row, which fills its cache line. Whoever holds the owner's token can replace the key anyway |
+| Permits before the resume | The device secret authenticates them, and they take no slot | Letting a device with a call jump the queue: a second round trip and a permit wait before the ring, and a way around admission |
+| A password change | It commits as before. The device then asks for a replacement, once it has no call | Raising the epoch in the same commit, as rule C1 has it: the change would drop the user's call. The price: until the replacement, a modified client that holds a copy of the key can dial |
+| News of a higher epoch before the grant | The session ends, and the resume's answer gives the reason | Reporting `superseded` at once. It is wrong for a snapshot, and for a login that `restore` has lost |
+| A lost login after `restore` | The device that sees it asks for a replacement | Every first resume of a history as a replacement: all users would wait for the history's fence |
+| The signing key of the ticket | Separate from the certified key | One key for both saves 32 of 359 bytes, but it would change within a process |
+
+A write of a replaced session is refused for certain only if the row proves that it was not applied. That used "the epoch is one higher".
+The row now keeps 10 bits of the previous counter, and a bit for a new login, in the 11 bits that the counter leaves. The proof is wrong only
+if a clone starts a multiple of 1,024 times while the write is open.
+
+A resume erases the user's calls from the takeover table, which bounds notices. A restored session may have a call already, so its
+resume names the party, and the log records that call again in the same entry.
+
+## Price
+
+A ticket has 359 bytes instead of 262, and two signatures instead of one. A notice holds 54 sessions instead of 64.

@@ -1,0 +1,191 @@
+// A Session before its grant, and the replacement of its certificate.
+#include "link/link_table.hpp"
+#include "peer/session/errors.hpp"
+#include "peer/session/session.hpp"
+
+namespace cedarline::peer {
+
+using overlay::Change;
+using overlay::Confirmation;
+
+crypto::Ticket Session::sign_ticket(Epoch epoch, crypto::LoginTag login_tag) const {
+  const StoredCertificate& stored = device_store_.get_record().certificate.value();
+  return crypto::sign_ticket(
+      context_.suite, stored.certificate, stored.seed,
+      {stored.certificate.claims.user, epoch, context_.keys.exchange.public_key,
+       context_.keys.signing.public_key, login_tag});
+}
+
+void Session::renew_ticket(TimePoint now) {
+  crypto::Ticket& ticket = active_->info.ticket;
+  ticket = sign_ticket(ticket.claims.epoch, ticket.claims.login_tag);
+  context_.links.set_ticket_retired(false);
+  client_.refresh_keys(now);
+  context_.broadcast.handle_change(now, Change::ticket_renewed);
+}
+
+void Session::handle_counter_stored(TimePoint now) {
+  const DeviceRecord& record = device_store_.get_record();
+  if (!std::exchange(may_restore_session_, false) || !record.certificate ||
+      record.resume_counter >= process_counter_max ||
+      !crypto::verify_certificate(context_.suite, context_.config.network.ticket_keys,
+                                  record.certificate->certificate)) {
+    return;
+  }
+  active_ = std::make_unique<ActiveSession>(ActiveSession{
+      {record.device, record.key_id, record.token_nonce},
+      {.user_name = record.user_name,
+       .ticket = sign_ticket(make_epoch(get_login_epoch(record.epoch), record.resume_counter),
+                             crypto::make_resume_tag(record.login_generation)),
+       .chosen_presence = record.certificate->chosen_presence,
+       .is_resumed = true,
+       .presence_epoch = record.certificate->presence_epoch,
+       .confirmation = Confirmation::none},
+      record.certificate->supernode_count});
+  active_->resume_token = record.derive_resume_token(context_.suite, record.token_nonce);
+  context_.links.set_ticket(&active_->info.ticket);
+  context_.broadcast.handle_change(now, Change::signed_in);
+}
+
+void Session::expedite_resume(TimePoint now) {
+  if (is_session_reported() && sign_in_.is_resuming()) {
+    sign_in_.expedite_attempt(now);
+  }
+}
+
+void Session::set_attachments(const overlay::AddressList& attachments) {
+  if (active_ && !has_grant()) {
+    active_->attachments = attachments;
+  }
+}
+
+void Session::complete_resume_request(directory::ResumeRequest& request) const {
+  request.call_party = call_party_.value_or(UserId{});
+  if (!active_) {
+    return;
+  }
+  auto& proposed = request.proposed_supernodes;
+  auto next = proposed.begin();
+  for (const Address& address : active_->attachments) {
+    const auto match = std::find(next, proposed.end() - 1, address.to_integer());
+    *match = address.to_integer();
+    std::rotate(next, match, match + 1);
+    ++next;
+  }
+}
+
+void Session::handle_witness_confirmation(TimePoint now) {
+  if (active_ && !is_session_reported()) {
+    active_->info.confirmation = Confirmation::witnesses;
+    report_sign_in(now);
+    context_.broadcast.handle_change(now, Change::session_confirmed);
+  }
+}
+
+void Session::continue_restored_session(TimePoint now, const directory::SignInGrant& grant) {
+  const bool was_reported = is_session_reported();
+  const bool has_new_keys = grant.key_id != active_->key_id;
+  static_cast<SessionCredentials&>(*active_) = {grant.session, grant.key_id,
+                                                device_store_.get_record().token_nonce};
+  active_->info = describe_grant(grant, active_->info.ticket);
+  active_->supernode_count = grant.supernode_count;
+  active_->hint_sequence = 0;
+  plan_renewal(now);
+  if (has_new_keys) {
+    renew_ticket(now);
+  }
+  if (!was_reported) {
+    report_sign_in(now);
+  }
+  context_.broadcast.handle_change(now, Change::session_resumed);
+  if (!was_reported) {
+    context_.broadcast.handle_change(now, Change::session_confirmed);
+  }
+  if (active_ && !active_->is_storing_presence) {
+    send_unstored_presence(now);
+  }
+  if (call_party_) {
+    // The call may have begun after the resume was sent, which has then erased its record.
+    context_.broadcast.handle_notice_holders_lost(now, /*is_hint_update_pending=*/false);
+  }
+}
+
+// Only the resume tries the token of an unfinished password change, and only it can replace a
+// certificate that the directory no longer has.
+void Session::handle_restored_refusal(TimePoint now, const directory::Failure& failure) {
+  const bool is_final =
+      is_ownership_error(failure.code) && device_store_.get_record().next_token_nonce == 0;
+  if (is_final && sign_in_.is_resuming()) {
+    sign_in_.fail_resume(now, failure);
+  } else if (is_ownership_error(failure.code) || failure.code == ErrorCode::stale_state) {
+    end_session(now, Change::superseded);
+  }
+}
+
+void Session::handle_session_seen(TimePoint now, const overlay::SeenSession& session) {
+  if (!active_ || session.user != active_->get_id().user ||
+      session.epoch <= active_->get_id().epoch) {
+    return;
+  }
+  const std::uint32_t login_epoch = get_login_epoch(session.epoch);
+  const bool is_same_login = login_epoch == get_login_epoch(active_->get_id().epoch);
+  if (is_same_login && session.is_from_ticket) {
+    handle_second_process(now);
+  } else if (!is_same_login && login_epoch <= active_->info.epoch_floor) {
+    // `restore` or `recover` has lost that login, but the overlay refuses every lower epoch.
+    handle_second_process(now);
+  } else if (sign_in_.is_resuming() && !is_session_reported()) {
+    // The resume's answer gives the cause, and that login may be a lost one.
+    newer_session_ = std::make_unique<overlay::SeenSession>(session);
+    end_session(now, Change::superseded);
+  } else {
+    handle_superseded(now, session.login_tag);
+  }
+}
+
+// The directory grants the replacement to one of the two, and refuses the other.
+void Session::handle_second_process(TimePoint now) {
+  if (!active_) {
+    return;
+  }
+  require_replacement();
+  if (!is_signing_in()) {
+    sign_in_.start_resume(now);
+  }
+  end_session(now, Change::superseded);
+}
+
+void Session::require_replacement() {
+  if (DeviceRecord record = device_store_.get_record(); record.certificate) {
+    record.certificate->needs_replacement = true;
+    device_store_.queue_record(record);
+  }
+}
+
+// A new epoch would end the call, and fail the requests of the old one.
+bool Session::is_session_in_use() const {
+  return call_party_ || is_dialling_ || !queue_.is_idle() || has_unsettled_write();
+}
+
+bool Session::is_replacement_due() const {
+  const auto& stored = device_store_.get_record().certificate;
+  return stored && stored->needs_replacement && has_grant() && !is_signing_in() &&
+         !is_session_in_use();
+}
+
+bool Session::is_replacement_open(bool needs_directory) const {
+  return is_replacement_due() ||
+         (has_grant() &&
+          (needs_directory ? sign_in_.is_resume_unsettled() : sign_in_.is_resume_attempt_open()));
+}
+
+void Session::update_replacement(TimePoint now) {
+  if (is_replacement_due()) {
+    sign_in_.start_resume(now);
+  } else if (has_grant() && sign_in_.is_resuming() && !sign_in_.is_resume_attempt_open() &&
+             is_session_in_use()) {
+    sign_in_.cancel_sign_in(now);
+  }
+}
+
+}  // namespace cedarline::peer

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "overlay/witness_service.hpp"
+#include "peer/session/session.hpp"
+
+namespace cedarline::peer {
+
+/// Shows the witnesses the ticket of a resumed or restored session. They then refuse the device's
+/// earlier processes, and their answer confirms a session whose resume is overdue.
+class TicketConfirmer final : public overlay::Component {
+ public:
+  using ListVersionSource = std::function<std::uint32_t()>;
+
+  TicketConfirmer(Random& random, Session& session, overlay::WitnessService& witnesses,
+                  ListVersionSource get_list_version)
+      : random_(random),
+        session_(session),
+        witnesses_(witnesses),
+        get_list_version_(std::move(get_list_version)) {}
+
+  void handle_change(TimePoint now, overlay::Change change) override;
+  void handle_timeout(TimePoint now) override;
+  TimePoint poll_timeout() const override { return request_time_; }
+
+ private:
+  void handle_result(TimePoint now, const Result<>& result);
+
+  Random& random_;
+  Session& session_;
+  overlay::WitnessService& witnesses_;
+  ListVersionSource get_list_version_;
+  TimePoint request_time_ = no_deadline;
+  /// Advances with each session, which voids the answer that is due to the previous one.
+  std::uint32_t session_count_ = 0;
+  std::uint32_t failure_count_ = 0;
+};
+
+}  // namespace cedarline::peer
