@@ -177,7 +177,10 @@ TEST_F(EtcdMemberTest, FlippedBitOfTheDatabaseIsReportedOrChangesNoRecord) {
     file.seekp(position).put(database[offset]).flush();
   };
   // The whole `meta` bucket, each page's header, and a sample of the rest.
-  for (std::size_t offset = 0, bucket_end = 0; offset < database.size(); ++offset) {
+  // etcd 3.5 preallocates 16 MB, of which the first pages stand for all.
+  const std::size_t tested_size =
+      std::min<std::size_t>(database.size(), 2 * read_database_size(data_directory));
+  for (std::size_t offset = 0, bucket_end = 0; offset < tested_size; ++offset) {
     if (std::string_view(database).substr(offset).starts_with("consistent_index")) {
       bucket_end = offset + 96;
     }
