@@ -46,10 +46,15 @@ class NullLogger final : public rocksdb::Logger {
   void Logv(const char*, va_list) override {}
 };
 
-void set_table_format(rocksdb::Options& options, std::shared_ptr<rocksdb::Cache> block_cache) {
+rocksdb::BlockBasedTableOptions make_table_options() {
   rocksdb::BlockBasedTableOptions table_options;
   // RocksDB 9 defaults to 6, which a replica on Debian 12 could not read from a checkpoint.
   table_options.format_version = 5;
+  return table_options;
+}
+
+void set_table_format(rocksdb::Options& options, std::shared_ptr<rocksdb::Cache> block_cache) {
+  rocksdb::BlockBasedTableOptions table_options = make_table_options();
   table_options.no_block_cache = block_cache == nullptr;
   table_options.block_cache = std::move(block_cache);
   table_options.filter_policy.reset(rocksdb::NewBloomFilterPolicy(filter_bits_per_key));
@@ -62,6 +67,7 @@ void set_table_format(rocksdb::Options& options, std::shared_ptr<rocksdb::Cache>
 // DeleteFilesInRange would ignore them.
 rocksdb::ColumnFamilyOptions make_queue_options() {
   rocksdb::ColumnFamilyOptions options;
+  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(make_table_options()));
   options.compression = rocksdb::kNoCompression;
   options.write_buffer_size = queue_write_buffer_size;
   options.max_write_buffer_number = queue_write_buffer_count;
