@@ -46,6 +46,7 @@ bool MemberState::is_absent() const { return unanswered_count > unanswered_count
 RosterMonitor::RosterMonitor(TimePoint now, const RosterTable& table,
                              const proto::LiveRoster& roster, std::uint64_t first_nonce)
     : roster_(roster),
+      member_timeout_(now),
       first_nonce_(first_nonce),
       last_nonce_(first_nonce),
       start_time_(now),
@@ -82,6 +83,7 @@ void RosterMonitor::announce_successor(TimePoint now) {
 }
 
 void RosterMonitor::poll_members_now(TimePoint now) {
+  member_timeout_ = now;
   for (MemberState& member : members_) {
     member.due_time = now;
   }
@@ -129,6 +131,7 @@ void RosterMonitor::poll_directives(TimePoint now, const Inputs& inputs,
       poll_member(now, index, inputs, output);
     }
   }
+  member_timeout_ = std::ranges::min_element(members_, {}, &MemberState::due_time)->due_time;
 }
 
 void RosterMonitor::poll_member(TimePoint now, std::size_t member_index, const Inputs& inputs,
@@ -190,11 +193,6 @@ bool RosterMonitor::add_table_directives(TimePoint now, std::size_t member_index
     range.first = UserId{last_user + 1};
   }
   return page_count > 0;
-}
-
-TimePoint RosterMonitor::poll_timeout() const {
-  return std::min(fences_.poll_timeout(),
-                  std::ranges::min_element(members_, {}, &MemberState::due_time)->due_time);
 }
 
 std::optional<crypto::PublicKey> RosterMonitor::find_reporter_key(
@@ -260,6 +258,7 @@ std::vector<UserId> RosterMonitor::handle_report(TimePoint now,
       }
     }
   }
+  member_timeout_ = std::min(member_timeout_, member.due_time);
   return fences_.handle_report(now, report);
 }
 
@@ -296,7 +295,7 @@ void RosterMonitor::handle_renewal(TimePoint now, std::uint64_t proposal_id) {
   for (MemberState& member : members_) {
     if (member.proposed_lease_nonce != 0) {
       member.granted_lease_nonce = std::exchange(member.proposed_lease_nonce, 0);
-      member.due_time = now;
+      member.due_time = member_timeout_ = now;
     }
   }
 }

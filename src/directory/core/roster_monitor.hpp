@@ -70,7 +70,7 @@ class RosterMonitor {
   /// Tells the members that the roster has a successor.
   void announce_successor(TimePoint now);
   void poll_directives(TimePoint now, const Inputs& inputs, std::vector<OutgoingDirective>& output);
-  TimePoint poll_timeout() const;
+  TimePoint poll_timeout() const { return std::min(fences_.poll_timeout(), member_timeout_); }
 
   /// Returns the key that must have signed `report`, unless it answers none of the directives.
   std::optional<crypto::PublicKey> find_reporter_key(const proto::WitnessReport& report) const;
@@ -126,6 +126,8 @@ class RosterMonitor {
 
   proto::LiveRoster roster_;
   std::array<MemberState, witness::roster_size> members_;
+  /// No later than any member's due time.
+  TimePoint member_timeout_;
   FenceRunner fences_;
   bool has_successor_ = false;
   /// See proto::Directive.

@@ -25,6 +25,8 @@ constexpr std::size_t predecessors_max = 2;
 constexpr Duration table_progress_timeout = 2min;
 /// Longer than a candidate's report stays current, so a stopped peer is not chosen again.
 constexpr Duration exclusion_duration = 90s;
+/// A choice among a sample of this size holds the state's lock for about 1 ms.
+constexpr std::size_t options_max = 4096;
 /// Half of a map's limit, because a parent stays in it until both halves have a roster.
 constexpr double share_min = 2.0 / witness::rosters_max;
 
@@ -138,7 +140,7 @@ std::optional<proto::RosterCommand> RosterPlanner::plan_change(TimePoint now,
   if (latest_rosters.empty()) {
     return std::nullopt;
   }
-  // A review sorts all candidates, so each call has one. Every second is of the most urgent roster.
+  // A review sorts the candidates, so each call has one. Every second is of the most urgent roster.
   const auto count_absent = [](const auto& entry) {
     return entry.first->count_members(&MemberState::is_absent);
   };
@@ -176,7 +178,10 @@ std::vector<MemberOption> RosterPlanner::list_options(const View& view, const Us
       }
     }
   }
-  for (const WitnessCandidate& candidate : pool.get_witness_candidates().get_candidates()) {
+  const std::vector<WitnessCandidate>& candidates = pool.get_witness_candidates().get_candidates();
+  const std::size_t offset = hash_integers(view.now.time_since_epoch().count()) >> 32;
+  for (std::size_t index = 0; index < candidates.size() && options.size() < options_max; ++index) {
+    const WitnessCandidate& candidate = candidates[(offset + index) % candidates.size()];
     if (pool.is_available(candidate) && !used_keys.contains(candidate.key) &&
         !exclusions_.contains(candidate.user)) {
       options.push_back({candidate});
@@ -188,8 +193,10 @@ std::vector<MemberOption> RosterPlanner::list_options(const View& view, const Us
 std::optional<proto::RosterCommand> RosterPlanner::plan_new_roster(const View& view,
                                                                    UserRange range) {
   const std::vector<MemberOption> options = list_options(view, range, nullptr);
+  // A full sample stands for a pool that has enough members for any number of shards.
   for (std::size_t needed_count = 2 * witness::roster_size;
-       needed_count <= options.size() && is_too_large(view.state, range); needed_count *= 2) {
+       std::min(needed_count, options_max) <= options.size() && is_too_large(view.state, range);
+       needed_count *= 2) {
     range = get_first_half(range);
   }
   const std::vector<MemberOption> members = select_members(options, witness::roster_size);
