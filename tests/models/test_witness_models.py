@@ -46,6 +46,8 @@ WEAKENED_RULES = [
     ("handovers", "is_stale_ring", [
         "UNANNOUNCED_SUCCESSOR", "LAST_PREDECESSOR_ONLY", "UNVOUCHED_PROOF", "RETIRED_PROOF",
         "UNRETIRED_PREDECESSORS", "ROSTER_DURING_WAIT"]),
+    ("records", "is_stale_ring", [
+        "IGNORED_RECORD", "UNHELD_LOGINS", "ADOPTED_WITHOUT_OTHERS", "LOST_RECORD"]),
 ]
 # States that must be reachable, so that no model is safe only because nothing happens in it.
 GOALS = [
@@ -57,6 +59,7 @@ GOALS = [
     ("counters", ["CONFIRMATION_WITH_STALE_SIGNERS"]),
     ("restores", ["RING_ON_RESTORED_LOGIN", "TAKEOVER_AFTER_RESTORE"]),
     ("handovers", ["RING_BY_NEW_HISTORY", "TAKEOVER_BEFORE_EXPIRY"]),
+    ("records", ["LOGIN_WITHOUT_WAIT", "HANDOVER_BY_RECORD"]),
 ]
 
 
