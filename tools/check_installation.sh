@@ -1,5 +1,5 @@
 #!/bin/bash
-# Follows docs/operations.md on seven minimal Debian containers, each with its own systemd, and then
+# Follows docs/operations.md on eight minimal Debian containers, each with its own systemd, and then
 # runs a call, a storm, a crash, a reboot and a removal. Run it as root, after `make package`. It needs
 # the packages mmdebstrap and systemd-container. The containers' network reaches nothing outside.
 set -euo pipefail
@@ -93,12 +93,14 @@ run_peer() {
 mount --types tmpfs tmpfs /run
 ip link add bridge0 up type bridge
 ip address add 192.0.2.254/24 dev bridge0
-for host in 192.0.2.{1,2,3,4,5,11,12}; do
+for host in 192.0.2.{1,2,3,4,5,6,11,12}; do
   create_host $host
   boot_host $host
 done
 
-source <(sed -n '/^```sh/,/^```$/p' docs/operations.md | grep -v -e '^```' -e '^make package')
+# A container has no mirror to upgrade from, and its reboot ends it.
+source <(sed -n '/^```sh/,/^```$/p' docs/operations.md |
+  grep -v -e '^```' -e '^make package' -e '^patch_hosts ')
 
 check_restart_after_crash 192.0.2.1 cedarline-directory
 wait_until_serving 192.0.2.1

@@ -92,7 +92,7 @@ def test_operations_page_works_as_written(package_directory: Path, tmp_path: Pat
     with OperatorShell(tmp_path, package_directory) as shell:
         for title in ("Install", "Start the directory", "Add supernodes"):
             shell.run_section(title)
-        assert "5 of 5 serving" in run_cedarline("status", "--network", shell.network_file).stdout
+        assert "6 of 6 serving" in run_cedarline("status", "--network", shell.network_file).stdout
         peer = shell.start_peer()
         for user in ("ann", "bob"):
             peer.run_command("create_account", user=user, password=make_password(user))
