@@ -17,7 +17,7 @@ groups:
         annotations:
           summary: "{{ $labels.cause }}"
           description: >-
-            {{ if $labels.command }}Waiting does not help. If that cannot be repaired, make sure that
+            {{ if $labels.command }}If that cannot be repaired, make sure that
             unreachable replicas are stopped, and run `{{ $labels.command }}` in a running replica's
             directory. {{ $labels.loss_condition }}{{ else }}The directory resumes when they
             return.{{ end }}

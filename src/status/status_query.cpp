@@ -58,6 +58,9 @@ NetworkStatus summarize_reports(std::vector<ReplicaReport> reports) {
       std::ranges::max(statuses, {}, [](const auto& status) {
         return std::tuple(status.is_serving, status.witnesses.coverage_ppm, status.revision);
       }).witnesses;
+  if (totals.recovery_advice) {
+    totals.recovery_advice->is_lease_ending = totals.witnesses.is_lease_ending();
+  }
   totals.admission_rate = 0;
   totals.telemetry = {};
   for (const directory::ReplicaStatus& status : statuses) {

@@ -254,7 +254,7 @@ tests:
             exp_annotations:
               summary: Damage.
               description: >-
-                Waiting does not help. If that cannot be repaired, make sure that unreachable
+                If that cannot be repaired, make sure that unreachable
                 replicas are stopped, and run `C` in a running replica's directory. L.
   - name: no quorum for three hours, and the replicas answer
     interval: 1m

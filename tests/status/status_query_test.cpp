@@ -46,6 +46,34 @@ TEST(StatusQuery, CombinesReplicasAndFallsBackToTcp) {
   }
 }
 
+TEST(StatusQuery, AdvisesRecoverForAMissingReplicaOnlyInTheLastHourOfTheLeases) {
+  const auto query_text = [](const directory::WitnessStatus& witnesses) {
+    runtime::EventLoop loop;
+    runtime::SocketTransport transport(loop, {.address = {0x7f000001, 0}});
+    const directory::ReplicaStatus status{.recovery_advice = {{.replica_count = 3,
+                                                               .missing_replicas = 0b100,
+                                                               .unreachable_replicas = 0b100}},
+                                          .witnesses = witnesses};
+    transport.set_receiver([&](TimePoint, const runtime::ReceivedDatagram& datagram) {
+      transport.send(datagram.source,
+                     directory::encode_status_reply(
+                         directory::parse_status_request(datagram.bytes).value(), status));
+    });
+    const runtime::LoopThread thread(loop);
+    return format_status_text(
+        query_network_status({.replicas = {transport.get_local_address()}}, 1min));
+  };
+  using ::testing::AllOf;
+  using ::testing::HasSubstr;
+  const auto only_waits =
+      AllOf(HasSubstr("waits for replica 2"), ::testing::Not(HasSubstr("cedarline recover")));
+  EXPECT_THAT(query_text({}), only_waits);
+  EXPECT_THAT(query_text({.coverage_ppm = 1'000'000, .lease_remaining_s = 3600}), only_waits);
+  EXPECT_THAT(
+      query_text({.coverage_ppm = 1'000'000, .lease_remaining_s = 3599}),
+      AllOf(HasSubstr("leases end"), HasSubstr("recover --config replica.toml --without 2")));
+}
+
 TEST(StatusOutput, FailureRateIncludesTheCallsToOrphanedClients) {
   const auto format_calls = [](const directory::RecentTelemetry& telemetry) {
     return format_status_text({.totals = {.is_serving = true, .telemetry = telemetry}});

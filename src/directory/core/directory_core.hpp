@@ -71,6 +71,7 @@ struct DirectoryCore {
     status.resize_count = history.resize_count;
     status.replica_count = static_cast<std::uint8_t>(history.replica_count);
     status.witnesses = rosters.get_status();
+    status.spare_replicas = spare_replicas;
     admission.fill_status(now, status);
     const auto lock = state.lock_for_reading();
     status.revision = to_underlying(state.get_revision());
@@ -92,6 +93,8 @@ struct DirectoryCore {
   GuessLimiter guess_limiter;
   SessionLimiters session_limiters;
   TelemetryCollector telemetry;
+  /// For ReplicaStatus. The owner of the log sets it.
+  std::atomic<std::uint8_t> spare_replicas = 0;
 };
 
 }  // namespace cedarline::directory

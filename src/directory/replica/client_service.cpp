@@ -7,6 +7,7 @@
 #include "directory/recovery/lag_detector.hpp"
 #include "directory/replica/front_end_loop.hpp"
 #include "directory/replica/history_ledger.hpp"
+#include "directory/replica/recovery_report.hpp"
 #include "directory/replica/retired_key_filter.hpp"
 #include "directory/replica/roster_record.hpp"
 #include "directory/supervisor/batch_router.hpp"
@@ -120,6 +121,7 @@ class ClientService final : private ReplicatedLog, private LogFollower::Sink {
     router_.update_leader();
     const recovery::ClusterView view = state_.get_view();
     update_lag(now, view);
+    core_.spare_replicas = find_spare_replicas(view).to_ulong();
     update_keys(view);
     checker_.poll_comparison(now, view);
     modify_store_status([&](auto& status) { checker_.describe_comparison(status); });

@@ -76,7 +76,7 @@ void add_witness_metrics(MetricList& list, const ServiceReport& report) {
 }
 
 void add_replication_metrics(MetricList& list, const ReplicaState& state,
-                             const ReplicaHealth& health) {
+                             const ReplicaHealth& health, const WitnessStatus& witnesses) {
   const recovery::ClusterView view = state.get_view();
   const recovery::ReplicaStatus& own = view.get_own_status();
   list.add_gauge("serving", "1 while the replica answers clients.", health.is_serving);
@@ -97,12 +97,13 @@ void add_replication_metrics(MetricList& list, const ReplicaState& state,
       "reachable_replicas", "Replicas that answer it, itself included.",
       std::ranges::count_if(view.statuses, [](const auto& status) { return status.has_value(); }));
   list.add_gauge(
-      "participants", "Replicas that a new generation would wait for.",
+      "participants", "Replicas from which a new generation would form.",
       recovery::ReplicaSet(own.member().generation().configuration().participants()).count());
-  const std::optional<RecoveryAdvice> advice = find_recovery_advice(view);
+  std::optional<RecoveryAdvice> advice = find_recovery_advice(view);
   list.add_gauge("blocked", "1 while it waits for a missing replica or an operator.",
                  advice.has_value());
   if (advice) {
+    advice->is_lease_ending = witnesses.is_lease_ending();
     list.add_label("cause", advice->describe_cause());
     list.add_label("command", advice->format_command());
     list.add_label("loss_condition", advice->describe_loss_condition());
@@ -134,7 +135,7 @@ void add_integrity_metrics(MetricList& list, const IntegrityCounters& counters) 
 std::string format_metrics(const ReplicaState& state, const ServiceState& service) {
   const ServiceReport report = service.report.load();
   MetricList list("cedarline_directory_");
-  add_replication_metrics(list, state, assess_health(state, service));
+  add_replication_metrics(list, state, assess_health(state, service), report.status.witnesses);
   add_integrity_metrics(list, state.integrity_counters);
   add_load_metrics(list, report.status);
   add_witness_metrics(list, report);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "directory/recovery/configuration.hpp"
+#include "directory/recovery/lag_detector.hpp"
 #include "directory/recovery/loss_bound.hpp"
 #include "protocol/directory/recovery_advice.hpp"
 
@@ -23,6 +24,23 @@ inline std::optional<RecoveryAdvice> find_recovery_advice(const recovery::Cluste
       .missing_replicas = static_cast<std::uint8_t>(missing->to_ulong()),
       .unreachable_replicas = static_cast<std::uint8_t>(unreachable.to_ulong()),
       .copy_count = static_cast<std::uint8_t>(recovery::count_guaranteed_copies(view))};
+}
+
+/// Returns the replicas without any one of which a connected majority would still serve. During a
+/// change of the count, that is a majority of the larger one.
+inline recovery::ReplicaSet find_spare_replicas(const recovery::ClusterView& view) {
+  recovery::ReplicaSet serving;
+  for (const std::uint32_t index : recovery::list_active_voters(view)) {
+    const recovery::ReplicaStatus& status = *view.statuses[index];
+    serving[index] = recovery::is_up_to_date(status.store()) && !status.is_fenced();
+  }
+  recovery::ReplicaSet spare;
+  for (std::uint32_t index = 0; index < view.get_replica_count(); ++index) {
+    const recovery::ReplicaSet others = recovery::ReplicaSet(serving).reset(index);
+    spare[index] = view.get_service_quorum().is_reached_by(others.count()) &&
+                   recovery::are_connected(view, others);
+  }
+  return spare;
 }
 
 }  // namespace cedarline::directory

@@ -32,13 +32,17 @@ std::vector<std::uint32_t> RecoveryAdvice::list_missing_replicas() const {
 
 std::string RecoveryAdvice::describe_cause() const {
   if (missing_replicas == 0) {
-    return "The replicas conflict, or too many disks are empty or damaged: `state` in each one's "
+    return "Waiting does not help. The replicas conflict, or too many disks are empty or damaged: "
+           "`state` in each one's "
            "/health says which, and how to repair it.";
   }
   std::string text = fmt::format(
       "The directory waits for replica {}. Start each one that is down: waiting loses no write. If "
       "a machine is lost for good, see the procedures in docs/replica.md.",
       fmt::join(list_missing_replicas(), " and replica "));
+  if (is_lease_ending) {
+    text += " New calls fail once the witnesses' leases end, which is within an hour.";
+  }
   // Only the operator knows: disks that were rolled back past a completed addition look the same.
   if (std::bit_width(missing_replicas) > replica_count) {
     text += fmt::format(
@@ -50,7 +54,7 @@ std::string RecoveryAdvice::describe_cause() const {
 }
 
 std::string RecoveryAdvice::format_command() const {
-  if (missing_replicas != 0) {
+  if (missing_replicas != 0 && !is_lease_ending) {
     return {};
   }
   return fmt::format("cedarline recover --config replica.toml{}{} --accept-data-loss",

@@ -20,11 +20,13 @@ struct RecoveryAdvice {
   std::uint8_t unreachable_replicas = 0;
   /// On how many running replicas each acknowledged write was provably stored.
   std::uint8_t copy_count = 0;
+  /// Not sent. The reader sets it from WitnessStatus::is_lease_ending.
+  bool is_lease_ending = false;
 
   std::vector<std::uint32_t> list_missing_replicas() const;
   std::string describe_cause() const;
-  /// It is empty while replicas are missing. They may only be rebooting, and their return ends
-  /// the wait without the loss that `recover` risks.
+  /// It is empty while replicas are missing, unless is_lease_ending. They may only be rebooting,
+  /// and their return ends the wait without the loss that `recover` risks.
   std::string format_command() const;
   std::string describe_loss_condition() const;
 

@@ -51,7 +51,7 @@ Bytes encode_status_reply(std::uint64_t nonce, const ReplicaStatus& status) {
                static_cast<std::uint8_t>(status.is_network_file_damaged));
   writer.write(status.history_number, status.resize_count, status.replica_count);
   writer.write(status.unreachable_supernode_count, status.evicted_supernode_count,
-               status.loopback_supernode_count, status.witnesses);
+               status.loopback_supernode_count, status.witnesses, status.spare_replicas);
   return to_bytes(writer.get_view());
 }
 
@@ -100,6 +100,7 @@ std::optional<ReplicaStatus> parse_status_reply(ByteView datagram, std::uint64_t
   status.evicted_supernode_count = extension.read<std::uint32_t>();
   status.loopback_supernode_count = extension.read<std::uint32_t>();
   status.witnesses = extension.read<WitnessStatus>();
+  status.spare_replicas = extension.read<std::uint8_t>();
   return reader.is_valid() && nonce == expected_nonce ? std::optional(status) : std::nullopt;
 }
 

@@ -51,6 +51,10 @@ struct WitnessStatus {
 
   double get_coverage() const { return static_cast<double>(coverage_ppm) / whole_ppm; }
   double get_blocked_share() const { return static_cast<double>(blocked_ppm) / whole_ppm; }
+  /// As in the alert WitnessLeaseEnding.
+  bool is_lease_ending() const {
+    return coverage_ppm > 0 && std::chrono::seconds(lease_remaining_s) < 1h;
+  }
   bool operator==(const WitnessStatus&) const = default;
 };
 
@@ -96,6 +100,8 @@ struct ReplicaStatus {
   std::uint8_t replica_count = 0;
 
   WitnessStatus witnesses;
+  /// The set of replicas without any one of which the others would keep serving.
+  std::uint8_t spare_replicas = 0;
 
   bool operator==(const ReplicaStatus&) const = default;
 };
