@@ -121,7 +121,9 @@ bool Supernode::admit_link_datagram(TimePoint now, std::uint8_t type) const {
 
 void Supernode::handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram) {
   const auto header = wire::parse_header(datagram);
-  if (header && header->family == wire::Family::reachability) {
+  if (WitnessHost::is_own_datagram(datagram)) {
+    witness_host_->handle_datagram(now, source, datagram);
+  } else if (header && header->family == wire::Family::reachability) {
     handle_reachability_datagram(now, source, datagram);
   } else if (header && header->family == wire::Family::tunnel) {
     tunnel_.handle_datagram(now, source, datagram);
@@ -207,6 +209,8 @@ void Supernode::handle_change(TimePoint now, overlay::Change change) {
     election_.get_uptime_tracker().start_run(now);
     start_time_ = previous_tick_time_ = now;
     fallback_.start_run(now);
+    witness_host_ = std::make_unique<WitnessHost>(
+        now, context_, std::bind_front(&Supernode::sample_roster_partner, this));
     // After a mass restart, the tests of all the peers behind a NAT would add to the storm.
     if (!is_operator_run() && election_.get_uptime_tracker().get_history().is_unreachable) {
       reachability_.set_unreachable(now);
@@ -273,6 +277,9 @@ void Supernode::handle_tick(TimePoint now) {
     update_candidacy(now, elapsed);
   }
   update_role(now);
+  witness_host_->handle_tick(now, {.is_reachable = reachability_.is_reachable(),
+                                   .is_serving = service_ != nullptr,
+                                   .address = gossip_.get_own_address()});
   report_role(now);
 
   if (service_) {
@@ -440,6 +447,19 @@ void Supernode::exchange_gossip(TimePoint now) {
   }
 }
 
+// An attachment costs no handshake, but the attachments alone may not connect the pool.
+std::optional<Address> Supernode::sample_roster_partner(TimePoint now) {
+  std::vector<Address> partners = gossip_.sample_partner(now);
+  std::ranges::remove_copy(attachments_.get_attachments(), std::back_inserter(partners),
+                           gossip_.get_own_address());
+  if (partners.empty() || directory_.get_session() == nullptr) {
+    return std::nullopt;
+  }
+  const Address partner = partners[context_.random.draw_below(partners.size())];
+  reachability_.get_contact_log().add_contact(now, partner);
+  return partner;
+}
+
 void Supernode::report_role(TimePoint now) {
   const bool is_round_due = !is_operator_run() && reachability_.is_round_due(now);
   if (directory_.get_session() == nullptr ||
@@ -456,10 +476,13 @@ void Supernode::report_role(TimePoint now) {
       service_ && audit && audit->outcome != directory::AuditOutcome::forwards;
   // A detached peer learns that its eviction is suspended only from the directory.
   const bool is_evicted_and_detached = eviction_end_time_ && attachments_.get_attachments().empty();
+  const bool has_new_witness_key =
+      role_ != Role::client && reported_witness_key_ != witness_host_->get_offered_key();
   if (reporter_.is_report_due(now, role_,
                               is_searching || is_polled || now < mass_failure_deadline_ ||
                                   is_round_due || has_failed_audit || is_evicted_and_detached ||
-                                  is_address_pending())) {
+                                  is_address_pending() || has_new_witness_key)) {
+    reported_witness_key_ = witness_host_->get_offered_key();
     reporter_.send_report(now, build_report(now));
     auditor_.clear_result();
   }
@@ -484,7 +507,9 @@ overlay::RoleReport Supernode::build_report(TimePoint now) const {
   overlay::RoleReport report{.role = role_,
                              .advertised_address = context_.config.advertised_address,
                              .address_token = address_token_,
-                             .dial_back_nonce = reachability_.get_directory_nonce()};
+                             .dial_back_nonce = reachability_.get_directory_nonce(),
+                             .witness_key = witness_host_->get_offered_key(),
+                             .uplink_kbps = context_.get_uplink_kbps()};
   if (!service_) {
     return report;
   }
@@ -548,6 +573,7 @@ void Supernode::handle_sample(TimePoint now) {
   if (gossip_.get_own_address() != sample.observed_address) {
     handle_address_change(now, sample.observed_address);
   }
+  witness_host_->handle_sample(now, sample);
   if (!sample.is_evicted) {
     eviction_end_time_.reset();
   } else if (!eviction_end_time_) {

@@ -13,6 +13,7 @@
 #include "supernode/host/waiting_meter.hpp"
 #include "supernode/pool/auditor.hpp"
 #include "supernode/pool/pool_gossip.hpp"
+#include "supernode/roster/witness_host.hpp"
 #include "supernode/tunnel/directory_tunnel.hpp"
 #include "supernode/uplink/estimator.hpp"
 
@@ -39,7 +40,8 @@ class Supernode final : public overlay::Component, private link::Handler {
   /// Returns false for a handshake that must be dropped for lack of CPU time.
   bool admit_link_datagram(TimePoint now, std::uint8_t type) const;
 
-  /// Takes the datagrams of the families reachability, relay, tunnel and uplink.
+  /// Takes the datagrams of the families reachability, relay, tunnel, uplink and witness, and
+  /// directives.
   void handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram);
 
   void handle_change(TimePoint now, overlay::Change change) override;
@@ -78,6 +80,7 @@ class Supernode final : public overlay::Component, private link::Handler {
   bool evaluate_surplus(TimePoint now);
   bool is_gossip_due(TimePoint now) const;
   void exchange_gossip(TimePoint now);
+  std::optional<Address> sample_roster_partner(TimePoint now);
   void report_role(TimePoint now);
   /// Both require a session.
   std::uint32_t count_ordinary_clients() const;
@@ -116,6 +119,10 @@ class Supernode final : public overlay::Component, private link::Handler {
   FallbackPolicy fallback_;
   /// Absent without Context::uplink.
   std::optional<uplink::Estimator> estimator_;
+  /// Present from Change::started.
+  std::unique_ptr<WitnessHost> witness_host_;
+  /// The witness key of the last role report.
+  std::optional<crypto::PublicKey> reported_witness_key_;
   /// Of the clients that ask while this peer does not serve.
   WaitingMeter waiting_meter_;
   std::unique_ptr<Service> service_;
