@@ -647,17 +647,17 @@ TEST_F(TakeoverNoticeTest, PollsStopOnceTheSupernodesReachTheDirectory) {
   network.run_for(30s);
   network.filter = nullptr;
   network.run_for(15s);
-  int request_count = 0;
+  // Only telemetry reports remain, which are at least 45 s apart.
+  TimePoint request_time = TimePoint::min();
   network.filter = [&](const Packet& packet) {
-    request_count +=
-        packet.source == old_device->host.address && cluster.is_replica(packet.destination.address)
-            ? 1
-            : 0;
+    if (packet.source == old_device->host.address &&
+        cluster.is_replica(packet.destination.address)) {
+      EXPECT_LE(std::exchange(request_time, network.now), network.now - 45s);
+    }
     return true;
   };
-  network.run_for(1min);
+  network.run_for(3min);
   network.filter = nullptr;
-  EXPECT_LE(request_count, 1);  // A telemetry report.
 }
 
 // A search for supernodes validates the session too, so one outage could pass by chance.
