@@ -15,6 +15,7 @@
 #include "peer/session/session.hpp"
 #include "peer/takeover/takeover_monitor.hpp"
 #include "peer/telemetry/telemetry_reporter.hpp"
+#include "peer/witness/witness_client.hpp"
 #include "supernode/supernode.hpp"
 #include "wire/datagram.hpp"
 
@@ -57,6 +58,7 @@ struct Peer::Components final : overlay::Listener,
                 uplink.get()},
         session(context, [this](std::size_t count) { return attachments.sample_tunnels(count); }),
         attachments(context, session),
+        witnesses(context, attachments),
         presence(context, session, attachments),
         calls(context, session, attachments, presence, presence),
         takeovers(context, session, attachments, presence,
@@ -77,6 +79,7 @@ struct Peer::Components final : overlay::Listener,
   void visit_components(const Visitor& visitor) {
     visitor(session);
     visitor(attachments);
+    visitor(witnesses);
     visitor(presence);
     visitor(calls);
     visitor(takeovers);
@@ -194,6 +197,7 @@ struct Peer::Components final : overlay::Listener,
   overlay::Context context;
   Session session;
   Attachments attachments;
+  WitnessClient witnesses;
   PresenceClient presence;
   CallManager calls;
   TakeoverMonitor takeovers;
@@ -355,6 +359,8 @@ void Peer::handle_datagram(TimePoint now, const Endpoint& source, ByteView datag
     }
   } else if (const auto notice = directory::parse_notice_datagram(datagram)) {
     components_->takeovers.handle_notice_datagram(now, source, *notice);
+  } else if (components_->supernode && supernode::WitnessHost::is_own_datagram(datagram)) {
+    components_->supernode->handle_datagram(now, source, datagram);
   } else if (header->family == wire::Family::directory) {
     if (!components_->telemetry.try_handle_reply(now, datagram) &&
         (!components_->network_updater ||

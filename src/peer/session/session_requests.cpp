@@ -55,6 +55,7 @@ overlay::PoolSample convert_pool(TimePoint /*now*/, const proto::Response& respo
     sample.listings.push_back(static_cast<directory::Listing>(listing));
   }
   sample.is_evicted = pool.is_evicted();
+  sample.roster_digest = pool.roster_digest();
   return sample;
 }
 
@@ -413,6 +414,10 @@ void Session::report_role(TimePoint now, const overlay::RoleReport& report,
   operation.set_advertised_address(report.advertised_address.to_integer());
   operation.set_address_token(report.address_token);
   operation.set_dial_back_nonce(report.dial_back_nonce);
+  if (report.witness_key) {
+    *operation.mutable_witness_key() = as_string_view(*report.witness_key);
+    operation.set_uplink_kbps(report.uplink_kbps);
+  }
   send_request(now, std::move(request), now + command_timeout,
                adapt_callback(std::move(callback), convert_pool));
 }
