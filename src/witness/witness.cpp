@@ -23,11 +23,12 @@ constexpr Duration contact_gap_max = 2min;
 }  // namespace
 
 Witness::Witness(TimePoint start_time, const overlay::Environment& environment,
-                 const overlay::NetworkConfig& network, DropCounters& drops)
+                 const overlay::NetworkConfig& network, DropCounters& drops,
+                 const crypto::Key& new_seed)
     : environment_(environment),
       network_(network),
       drops_(drops),
-      store_(environment),
+      store_(environment, new_seed),
       start_time_(start_time) {}
 
 std::optional<crypto::PublicKey> Witness::offer_key(TimePoint now) {

@@ -16,8 +16,9 @@ namespace cedarline::witness {
 class Witness {
  public:
   /// `start_time` is no earlier than the end of the state directory's previous process.
+  /// `new_seed` is a secret of this process, which becomes the key if none is stored.
   Witness(TimePoint start_time, const overlay::Environment& environment,
-          const overlay::NetworkConfig& network, DropCounters& drops);
+          const overlay::NetworkConfig& network, DropCounters& drops, const crypto::Key& new_seed);
 
   const crypto::SigningKeyPair& get_keys() const { return store_.get_keys(); }
   /// Returns the key once it is durable, and while the disk works. Otherwise it starts a write.

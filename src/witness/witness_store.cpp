@@ -28,13 +28,13 @@ std::optional<proto::StoredState> load_record(overlay::StateStore& records, Stat
 
 }  // namespace
 
-WitnessStore::WitnessStore(const overlay::Environment& environment)
+WitnessStore::WitnessStore(const overlay::Environment& environment, const crypto::Key& new_seed)
     : records_(environment.state_store) {
   is_key_inherited_ = load_records();
   if (!is_key_inherited_) {
     state_ = {};
     generation_ = 0;
-    keys_.seed = environment.random.draw_bytes<sizeof(crypto::Key)>();
+    keys_.seed = new_seed;
   }
   keys_ = environment.suite.derive_signing_keys(keys_.seed);
 }

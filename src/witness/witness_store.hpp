@@ -14,8 +14,8 @@ class WitnessStore {
  public:
   using SyncCallback = std::function<void()>;
 
-  /// Loads the records, or draws a new key.
-  explicit WitnessStore(const overlay::Environment& environment);
+  /// Loads the records, or derives a new key from `new_seed`, which is secret.
+  WitnessStore(const overlay::Environment& environment, const crypto::Key& new_seed);
 
   const crypto::SigningKeyPair& get_keys() const { return keys_; }
   /// Returns whether an earlier process may have signed with the key.

@@ -71,7 +71,7 @@ class WitnessFixture : private Transport,
   void start_process() {
     disk.writes.clear();
     witness.emplace(now, overlay::Environment{*this, random, suite, disk, *this, *this}, network,
-                    drops);
+                    drops, random.draw_bytes<sizeof(crypto::Key)>());
   }
 
   static Directive make_directive(const witness::RosterId& id = roster,

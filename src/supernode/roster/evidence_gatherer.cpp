@@ -32,7 +32,8 @@ EvidenceGatherer::EvidenceGatherer(overlay::Context& context, const RosterCache&
       cache_(cache),
       gossip_(gossip),
       port_(context.links, link::Channel::witness_server, *this),
-      token_key_(context.random.draw_bytes<sizeof(crypto::ShortKey)>()) {}
+      token_key_(wire::Reader(context.suite.derive_key(context.keys.signing.seed, "poll token", {}))
+                     .read<crypto::ShortKey>()) {}
 
 void EvidenceGatherer::handle_message(TimePoint now, const link::Message& message) {
   wire::Reader reader(message.payload);

@@ -16,7 +16,8 @@ constexpr Backoff announcement_backoff{1s, 10min};
 WitnessHost::WitnessHost(TimePoint now, overlay::Context& context,
                          RosterGossip::PartnerSampler sample_partner)
     : context_(context),
-      witness_(now, context, context.config.network, context.drops),
+      witness_(now, context, context.config.network, context.drops,
+               context.suite.derive_key(context.keys.signing.seed, "witness key", {})),
       cache_(context),
       gossip_(context, cache_, std::move(sample_partner)) {}
 

@@ -618,6 +618,12 @@ TEST_F(TakeoverNoticeTest, DeviceOfALargeCutOffPoolPollsInTime) {
   }
   network.run_for(10s);
   cut_off_from_directory(is_supernode);
+  // A pool of this size has a roster, and a takeover needs its fence. That carries no notice.
+  network.filter = [is_delivered = network.filter](Packet& packet) {
+    return is_delivered(packet) ||
+           directory::has_type(packet.datagram, directory::DatagramType::directive) ||
+           directory::has_type(packet.datagram, directory::DatagramType::witness_report);
+  };
   add_signed_in_device("ann");
   EXPECT_TRUE(wait_for_event(*old_device, EventKind::superseded));
 }
