@@ -23,6 +23,7 @@ half of the time.
 No clock is read any more. The number comes from the ledger of [signed histories](signed-history.md), 2^22 above the previous one.
 `test_epochs_rise_with_each_restore_onto_a_new_machine_whatever_its_clock` replaces the expected failure. Epochs can still repeat if the ledger is lost with
 every disk, which no design avoids, or for a user with over 2^22 sign-ins in one history, which 64-bit epochs would avoid.
+With [certificates](certificates.md) a restart no longer counts, only logins, sign-outs and replacements. Refusing the 2^22nd would close the gap, but lock the account.
 
 ## Gaps that a tester found
 

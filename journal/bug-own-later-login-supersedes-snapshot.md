@@ -1,4 +1,4 @@
-# A device's own later login supersedes its older state (open)
+# A device's own later login supersedes its older state
 
 **Found by** a model, as a tester, on real processes.
 
@@ -15,7 +15,7 @@ No session is wrongly kept or ended. The reason is wrong, and only an unattended
 A password sign-in draws a new device key, and a password change a new resume token. Both replace the row's `owner_id`, and nothing records
 the previous one. The older state so sees what it would see after another device's login: a higher epoch and another owner.
 
-## Options, none built
+## Options
 
 | Option | Verdict |
 |---|---|
@@ -24,6 +24,14 @@ the previous one. The older state so sees what it would see after another device
 | Derive the next key from the previous one and the password | Each further restore needs a fresh key, and so a search of unbounded depth |
 | An installation id that outlasts sign-ins, stored with the login's date. A refusal of the same id is `stale_state` | Closes all three. It changes the `session` file, the log command and the store, each with a conversion |
 
-## Test
+## Fix
 
-`test_supernode_that_is_restored_twice_from_one_snapshot_serves_again` is expected to fail.
+The last option, with [certificates](certificates.md). The id hashes a random seed, in a file of its own that a sign-out keeps, with the machine id and the path.
+Without those two, a copy's login on another machine would count as its original's own, and an unattended original would displace it. The refusal is
+`not_signed_in`, as after a password change: the directory does not record which of the two has revoked the state.
+
+A process that is still running reports `superseded` for its own `sign_in` that it has cancelled, as the manual says: notices carry no installation id.
+
+## Tests
+
+`test_supernode_that_is_restored_twice_from_one_snapshot_serves_again` was an expected failure. `RestoredSessionTest` and `LostGrantTest` cover the other rows.

@@ -1,0 +1,106 @@
+#include "peer/session/ticket_confirmer.hpp"
+
+#include <gtest/gtest.h>
+
+#include "support/directory_world.hpp"
+
+namespace cedarline::test {
+namespace {
+
+using overlay::Change;
+using overlay::Confirmation;
+
+/// Restarts ann's device while no replica answers, and plays the witnesses.
+class TicketConfirmerTest : public testing::Test,
+                            public DirectoryWorld,
+                            private overlay::WitnessService {
+ protected:
+  TicketConfirmerTest() {
+    network.filter = [](const Packet& /*packet*/) { return false; };
+    device_.events.clear();
+    device_.changes.clear();
+    device_.restart_process();
+    confirmer_.emplace(cluster.random, device_.get_session(),
+                       static_cast<overlay::WitnessService&>(*this), [] { return 1; });
+  }
+
+  void run_for(Duration duration) {
+    for (const TimePoint end = network.now + duration; network.now < end; network.run_for(50ms)) {
+      for (const Change change : std::exchange(device_.changes, {})) {
+        confirmer_->handle_change(network.now, change);
+      }
+      if (confirmer_->poll_timeout() <= network.now) {
+        confirmer_->handle_timeout(network.now);
+      }
+      if (const auto callback = std::exchange(callback_, nullptr)) {
+        callback(network.now, answer_);
+      }
+    }
+  }
+
+  Confirmation get_confirmation() { return device_.get_session().get_session()->confirmation; }
+
+  SessionDevice& device_ = add_signed_in_device("ann");
+  Result<> answer_;
+  std::vector<Epoch> shown_epochs_;
+
+ private:
+  void request_permit(TimePoint /*now*/, const link::SessionId& /*caller*/,
+                      const link::SessionId& /*callee*/, std::uint32_t /*list_version*/,
+                      overlay::Callback<overlay::WitnessPermit> /*callback*/) override {
+    ADD_FAILURE() << "no call needs a permit";
+  }
+  void confirm_ticket(TimePoint /*now*/, const crypto::Ticket& ticket,
+                      std::uint32_t /*list_version*/, overlay::Callback<> callback) override {
+    shown_epochs_.push_back(ticket.claims.epoch);
+    callback_ = std::move(callback);
+  }
+
+  std::optional<peer::TicketConfirmer> confirmer_;
+  overlay::Callback<> callback_;
+};
+
+TEST_F(TicketConfirmerTest, ConfirmedSessionReportsOneSignInAndResumesSilently) {
+  run_for(1s);
+  ASSERT_TRUE(device_.is_signed_in());
+  EXPECT_EQ(get_confirmation(), Confirmation::witnesses);
+  run_for(10min);
+  network.filter = nullptr;
+  run_for(35s);
+  EXPECT_EQ(get_confirmation(), Confirmation::directory);
+  ASSERT_EQ(device_.events.size(), 1);
+  EXPECT_EQ(device_.events[0].epoch, make_epoch(1, 1));
+  EXPECT_EQ(shown_epochs_, std::vector{make_epoch(1, 1)});
+}
+
+TEST_F(TicketConfirmerTest, UnansweredConfirmationIsRepeated) {
+  answer_ = make_error(ErrorCode::unavailable, "no quorum");
+  run_for(2min);
+  EXPECT_FALSE(device_.is_signed_in());
+  answer_ = {};
+  run_for(31s);
+  EXPECT_TRUE(device_.is_signed_in());
+}
+
+TEST_F(TicketConfirmerTest, GrantedSessionShowsItsCounterToo) {
+  network.filter = nullptr;
+  run_for(10s);
+  EXPECT_EQ(get_confirmation(), Confirmation::directory);
+  EXPECT_EQ(shown_epochs_, std::vector{make_epoch(1, 1)});
+}
+
+TEST_F(TicketConfirmerTest, VetoEndsTheSessionUntilTheDirectoryHasReplacedItsCertificate) {
+  answer_ = make_error(ErrorCode::superseded, "a later ticket exists");
+  run_for(1s);
+  EXPECT_EQ(device_.get_session().get_session(), nullptr);
+  answer_ = {};
+  run_for(1min);
+  EXPECT_EQ(device_.count_events(EventKind::signed_in), 0);
+  network.filter = nullptr;
+  run_for(40s);
+  ASSERT_TRUE(device_.is_signed_in());
+  EXPECT_EQ(get_login_epoch(device_.get_session_id().epoch), 2);
+}
+
+}  // namespace
+}  // namespace cedarline::test
