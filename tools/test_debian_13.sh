@@ -18,12 +18,14 @@ fi
 # The checkout has the same path inside, so one command line runs either build.
 mkdir -p "$root_directory$PWD"
 rsync --archive --checksum --no-times --delete --exclude /build ./ "$root_directory$PWD/"
-# Tests that change the propagation of / need it to be a mount point.
+# pivot_root needs a mount point.
 mount --bind "$root_directory" "$root_directory"
 for directory in /dev /proc /sys /tmp; do
   mount --rbind $directory "$root_directory$directory"
 done
 
-chroot "$root_directory" env --ignore-environment PATH=/usr/sbin:/usr/bin HOME=/root LANG=C.UTF-8 \
-  make --directory "$PWD" test
+# Some tests create user namespaces, which Linux forbids under chroot.
+unshare --mount env --ignore-environment PATH=/usr/sbin:/usr/bin HOME=/root LANG=C.UTF-8 \
+  sh -ec 'cd "$1" && pivot_root . mnt && umount --lazy /mnt && exec make --directory "$2" test' \
+  sh "$root_directory" "$PWD"
 CEDARLINE_DEBIAN_13_ROOT=$root_directory /usr/bin/python3 -m pytest tests/e2e/check_host_upgrade.py
