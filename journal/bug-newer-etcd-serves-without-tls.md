@@ -12,3 +12,5 @@ upgraded under it. Independently, the forwarder closes a connection unless both 
 **Test.** `test_etcd_installation.py`, with mocks for the versions and for a member without TLS. It also tries every listening port without a certificate. A real 3.5 was not run again.
 
 **Cost.** About 15 ms for each start of a member.
+
+**Since then,** the forwarder is the TLS server itself, and [3.5 is supported](debian-13.md).
