@@ -22,16 +22,6 @@ Configuration find_newest_configuration(const ClusterView& view);
 /// needs. Of an even count it may lack one that does not answer.
 ReplicaSet find_needed_participants(const ClusterView& view);
 
-/// Returns the count before any pending addition. Only for advice: after a `restore` it comes from
-/// the own used_address_count, on which the replicas need not agree.
-std::uint32_t find_previous_replica_count(const ClusterView& view);
-
 bool is_older(const Configuration& configuration, const Configuration& other);
-
-/// Returns the replica count for `restore` and `recover`. It leaves out the replicas of an addition
-/// that no member has admitted. Those that are added to a single replica are there to be restored.
-std::uint32_t count_started_replicas(std::uint32_t address_count, std::uint32_t used_address_count);
-/// The same, if every running replica agrees that the others have not started.
-std::uint32_t count_started_replicas(const ClusterView& view);
 
 }  // namespace cedarline::directory::recovery

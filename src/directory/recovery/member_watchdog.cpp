@@ -3,7 +3,10 @@
 #include <algorithm>
 #include <utility>
 
+#include <fmt/core.h>
+
 #include "directory/recovery/configuration.hpp"
+#include "directory/recovery/history.hpp"
 
 namespace cedarline::directory::recovery {
 namespace {
@@ -38,14 +41,31 @@ bool is_forming(const MemberStatus& member) { return member.role() == ROLE_FORMI
 
 }  // namespace
 
-std::optional<std::string_view> MemberWatchdog::find_stop_reason(
-    TimePoint now, const ClusterView& view, const Override& operator_override) {
+std::optional<std::string> MemberWatchdog::find_stop_reason(TimePoint now, const ClusterView& view,
+                                                            const Override& operator_override) {
   const MemberStatus& own = view.get_own_status().member();
+  if (const auto index = find_superseding_replica(view, own.generation())) {
+    return fmt::format("replica {} has newer data than this generation", *index);
+  }
+  // A participant that does not answer may return with a store.
+  const ReplicaSet participants(own.generation().configuration().participants());
+  const bool lacks_store = own.has_leader() &&
+                           (participants & ~view.get_reachable_replicas()).none() &&
+                           !has_store_for_log(view, own);
+  store_deadline_ = lacks_store ? std::min(store_deadline_, now + store_wait_timeout) : no_deadline;
+  if (now >= store_deadline_) {
+    return "no replica has a store that can follow the log";
+  }
   bool is_stalled = false;
   if (const std::vector<std::uint32_t> voters = list_active_voters(view); !voters.empty()) {
     const MemberStatus& active = view.statuses[voters.front()]->member();
+    // A formation that lacked this replica may have taken a lower number than its own, which
+    // failed.
+    const bool has_quorum =
+        get_history_number(active.generation()) == get_history_number(own.generation()) &&
+        view.get_service_quorum().is_reached_by(voters.size());
     if (active.generation().id() != own.generation().id() &&
-        active.generation().number() >= own.generation().number()) {
+        (has_quorum || active.generation().number() >= own.generation().number())) {
       return "a newer generation is running";
     }
     // A voter whose etcd answers has lost nothing, and the next election may need it.

@@ -2,7 +2,7 @@
 
 #include "directory/recovery/configuration.hpp"
 #include "directory/recovery/lag_detector.hpp"
-#include "directory/recovery/loss_bound.hpp"
+#include "directory/replica/recovery_assessment.hpp"
 #include "protocol/directory/recovery_advice.hpp"
 
 namespace cedarline::directory {

@@ -4,7 +4,6 @@
 #include <fmt/format.h>
 
 #include "directory/recovery/configuration.hpp"
-#include "directory/recovery/data_watchdog.hpp"
 #include "directory/recovery/election_timeout.hpp"
 #include "directory/recovery/lag_detector.hpp"
 #include "directory/recovery/leader_transfer.hpp"
@@ -70,29 +69,12 @@ bool has_quorum_without_own_member(const recovery::ClusterView& view) {
   return view.get_service_quorum().is_reached_by(list_other_active_voters(view).size());
 }
 
-void transfer_leadership(etcd::MemberClient& client, std::uint64_t successor_id, TimePoint now,
-                         const recovery::ClusterView& view,
-                         recovery::ElectionTimeoutPolicy& timeout_policy) {
-  log_event("leader_transfer_started");
-  const bool is_paused = timeout_policy.begin_paused_transfer(now, view);
-  try {
-    client.transfer_leadership(successor_id, is_paused ? transfer_start_timeout : transfer_timeout);
-  } catch (const rpc::RpcError& error) {
-    if (!is_paused || error.get_code() != grpc::DEADLINE_EXCEEDED) {
-      throw;
-    }
-  }
-}
-
-void transfer_leadership_at_random(etcd::MemberClient& client, std::uint64_t random_value,
-                                   TimePoint now, const recovery::ClusterView& view,
-                                   recovery::ElectionTimeoutPolicy& timeout_policy) {
+std::optional<std::uint64_t> draw_successor(MemberIo& io, const recovery::ClusterView& view) {
   const std::vector<std::uint32_t> voters = list_other_active_voters(view);
-  if (view.get_own_status().member().is_leader() && !voters.empty()) {
-    const std::uint32_t successor_index = voters[random_value % voters.size()];
-    transfer_leadership(client, view.statuses[successor_index]->member().member_id(), now, view,
-                        timeout_policy);
+  if (!view.get_own_status().member().is_leader() || voters.empty()) {
+    return std::nullopt;
   }
+  return view.statuses[voters[io.draw_nonce() % voters.size()]]->member().member_id();
 }
 
 bool is_active_voter(const std::optional<etcd::Status>& status) {
@@ -141,6 +123,10 @@ void MemberSupervisor::run_member(const std::stop_token& stop_token) {
     process = io_.start_member(*start);
   }
   log_event("member_stopped", {{"reason", watch_member(*process, *start, stop_token)}});
+  // A failed task is repeated with a back-off, and each admission costs the others several commits.
+  if (state_.member_status.load().role() == recovery::ROLE_LEARNER && process->wait_for_exit({})) {
+    throw std::runtime_error("the learner's etcd exited before its promotion");
+  }
 }
 
 std::string MemberSupervisor::watch_member(RunningMember& process, const MemberStart& start,
@@ -149,7 +135,6 @@ std::string MemberSupervisor::watch_member(RunningMember& process, const MemberS
   member->client = process.get_client();
   member->generation = start.generation;
   recovery::MemberWatchdog watchdog;
-  recovery::DataWatchdog data_watchdog;
   TaskState tasks{.timeout_policy = recovery::ElectionTimeoutPolicy(initial_rtt_max_),
                   .is_newly_promoted = start.learner_id.has_value()};
   TimePoint status_expiry_time{};
@@ -180,12 +165,9 @@ std::string MemberSupervisor::watch_member(RunningMember& process, const MemberS
     });
 
     state_.set_polling_urgent(recovery::list_active_voters(view).empty());
-    if (const auto reason = data_watchdog.find_stop_reason(now, view)) {
-      return *reason;
-    }
     if (const auto reason = watchdog.find_stop_reason(
             now, view, state_.operator_override.load().value_or(recovery::Override()))) {
-      return std::string(*reason);
+      return *reason;
     }
     if (member->is_damaged ||
         (process.has_damaged_files() && (is_unresponsive || has_quorum_without_own_member(view)))) {
@@ -217,22 +199,35 @@ void MemberSupervisor::run_due_task(RunningMember& process, const VotingMember& 
                                     const recovery::ClusterView& view, TaskState& tasks) try {
   const recovery::ReplicaSet absent_replicas =
       tasks.absence_detector.detect_absent_replicas(now, view);
+  const auto transfer_leadership = [&](std::optional<std::uint64_t> successor_id) {
+    if (!successor_id) {
+      return;
+    }
+    log_event("leader_transfer_started");
+    const bool is_paused = tasks.timeout_policy.begin_paused_transfer(now, view);
+    try {
+      member.client->transfer_leadership(*successor_id,
+                                         is_paused ? transfer_start_timeout : transfer_timeout);
+    } catch (const rpc::RpcError& error) {
+      if (!is_paused || error.get_code() != grpc::DEADLINE_EXCEEDED) {
+        throw;
+      }
+    }
+  };
   if (status && status->is_learner) {
     if (!std::exchange(tasks.is_log_verified, true)) {
       process.verify_received_log();
     }
     request_promotion(view, tasks.promotion_failure_count);
   } else if (const auto successor_id = tasks.transfer_policy.choose_successor(now, view)) {
-    transfer_leadership(*member.client, *successor_id, now, view, tasks.timeout_policy);
+    transfer_leadership(successor_id);
   } else if (tasks.timeout_action == recovery::ElectionTimeoutPolicy::Action::transfer_leadership) {
-    transfer_leadership_at_random(*member.client, io_.draw_nonce(), now, view,
-                                  tasks.timeout_policy);
+    transfer_leadership(draw_successor(io_, view));
   } else if (is_active_voter(status) && now >= tasks.next_maintenance_time) {
     tasks.next_maintenance_time = now + maintenance_interval;
     if (process.has_damaged_files()) {
       // A learner gets a copy of the leader's database.
-      transfer_leadership_at_random(*member.client, io_.draw_nonce(), now, view,
-                                    tasks.timeout_policy);
+      transfer_leadership(draw_successor(io_, view));
     }
     maintain_log(member, view);
     if (tasks.is_newly_promoted || has_predecessor(*member.client, view.own_index)) {
@@ -240,10 +235,8 @@ void MemberSupervisor::run_due_task(RunningMember& process, const VotingMember& 
       tasks.is_newly_promoted = false;
     }
   } else if (status && status->leader_id != 0 && status->leader_id == status->member_id) {
-    if (const auto remaining_id =
-            advance_reconfiguration(now, member, view, absent_replicas, tasks.removal_arbiter)) {
-      transfer_leadership(*member.client, *remaining_id, now, view, tasks.timeout_policy);
-    }
+    transfer_leadership(
+        advance_reconfiguration(now, member, view, absent_replicas, tasks.removal_arbiter));
   }
 } catch (const rpc::RpcError& error) {
   ++tasks.promotion_failure_count;

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "directory/recovery/data_watchdog.hpp"
+#include "directory/recovery/member_watchdog.hpp"
 #include "directory/recovery/test_views.hpp"
 
 namespace cedarline::directory::recovery {
@@ -141,11 +141,11 @@ TEST_F(ReplacementTest, OnlyAQuorumThatTheOwnLogDoesNotContinueMakesADiskWithhel
 TEST(DataWatchdogTest, StopsAQuorumThatHasHadNoStoreForStoreWaitTimeout) {
   ClusterView view = make_healthy_view(3);
   get_member(view, 0).mutable_generation()->mutable_configuration()->set_participants(0b111);
-  DataWatchdog watchdog;
+  MemberWatchdog watchdog;
   TimePoint now;
   const auto stops_after_timeout = [&] {
-    EXPECT_EQ(watchdog.find_stop_reason(now, view), std::nullopt);
-    return watchdog.find_stop_reason(now += store_wait_timeout, view).has_value();
+    EXPECT_EQ(watchdog.find_stop_reason(now, view, {}), std::nullopt);
+    return watchdog.find_stop_reason(now += store_wait_timeout, view, {}).has_value();
   };
   get_store(view, 0).clear_position();
   get_store(view, 1).clear_position();

@@ -104,5 +104,15 @@ TEST_F(MemberWatchdogTest, KeepsALearnerWhileItsSnapshotGrows) {
   EXPECT_TRUE(should_stop_after(1s));
 }
 
+TEST(MemberWatchdogOfFourTest, StopsAMemberOfAFailedFormationBesideAQuorumWithALowerNumber) {
+  ClusterView view = make_healthy_view(4);
+  get_member(view, 0).set_has_leader(false);
+  get_member(view, 0).mutable_generation()->set_id(generation_id + 1);
+  get_member(view, 0).mutable_generation()->set_number(generation_number + 1);
+  EXPECT_TRUE(MemberWatchdog().find_stop_reason({}, view, {}));
+  view.statuses[3].reset();
+  EXPECT_FALSE(MemberWatchdog().find_stop_reason({}, view, {}));
+}
+
 }  // namespace
 }  // namespace cedarline::directory::recovery

@@ -147,13 +147,5 @@ TEST_F(ReconfigurationRulesTest, LeaderFinishesAnotherVotersRemovalOnlyAfterATim
       arbiter.is_left_to_claimant(now + RemovalArbiter::claim_timeout, membership, view, {}));
 }
 
-TEST(PreviousReplicaCountTest, IsValidAfterAnAdditionThatAdmittedOneOfTwoReplicas) {
-  ClusterView view = make_healthy_view(5);
-  for (const auto& [used_count, expected_count] : {std::pair{2U, 1U}, {3U, 3U}, {4U, 4U}}) {
-    view.statuses[0]->set_used_address_count(used_count);
-    EXPECT_EQ(find_previous_replica_count(view), expected_count);
-  }
-}
-
 }  // namespace
 }  // namespace cedarline::directory::recovery

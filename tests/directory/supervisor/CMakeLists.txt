@@ -1,1 +1,1 @@
-cedarline_add_test(supervisor_test cedarline_supervisor)
+cedarline_add_test(supervisor_test cedarline_replica cedarline_supervisor)

@@ -1,8 +1,8 @@
 // Formations of four and six replicas, which may lack one participant.
 #include <gmock/gmock.h>
 
-#include "directory/recovery/loss_bound.hpp"
 #include "directory/recovery/reconfiguration.hpp"
+#include "directory/replica/recovery_assessment.hpp"
 #include "directory/supervisor/operator_commands.hpp"
 #include "directory/supervisor/supervisor_state.hpp"
 
@@ -113,6 +113,24 @@ TEST_F(FourReplicasTest, RecoveredMinorityNeedsAllUntilAMajorityVotes) {
   expect_service({0, 1, 2, 3});
   run_only({});
   expect_service({1, 2, 3});
+}
+
+TEST_F(FourReplicasTest, LearnerThatAlwaysExitsIsAdmittedAtMostOnceASecond) {
+  expect_service({0, 1, 2, 3});
+  const auto count_starts = [&](Duration duration) {
+    int start_count = 0;
+    for (const TimePoint end_time = tier.scheduler.get_time() + duration;
+         tier.scheduler.get_time() < end_time; tier.run_for(1ms)) {
+      if (const auto& member = tier.machines[3].member; !member->has_exited()) {
+        member->kill_process();
+        ++start_count;
+      }
+    }
+    return start_count;
+  };
+  count_starts(5s);
+  EXPECT_THAT(count_starts(10s), testing::AllOf(testing::Gt(2), testing::Le(10)));
+  expect_service({0, 1, 2, 3});
 }
 
 TEST_F(SixReplicasTest, FourServeAndRestartWithoutASite) {

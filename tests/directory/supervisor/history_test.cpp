@@ -2,8 +2,8 @@
 #include <gmock/gmock.h>
 
 #include "directory/recovery/configuration.hpp"
-#include "directory/recovery/loss_bound.hpp"
 #include "directory/recovery/reconfiguration.hpp"
+#include "directory/replica/recovery_assessment.hpp"
 #include "directory/supervisor/operator_commands.hpp"
 #include "directory/supervisor/supervisor_state.hpp"
 

@@ -2,6 +2,7 @@
 
 #include "directory/recovery/configuration.hpp"
 #include "directory/recovery/history.hpp"
+#include "directory/replica/recovery_assessment.hpp"
 #include "directory/supervisor/event_log.hpp"
 #include "directory/supervisor/supervisor_state.hpp"
 

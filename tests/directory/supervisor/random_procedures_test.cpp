@@ -4,8 +4,8 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
-#include "directory/recovery/loss_bound.hpp"
 #include "directory/recovery/reconfiguration.hpp"
+#include "directory/replica/recovery_assessment.hpp"
 #include "directory/supervisor/event_log.hpp"
 #include "directory/supervisor/operator_commands.hpp"
 #include "directory/supervisor/seed_range.hpp"

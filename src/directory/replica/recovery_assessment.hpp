@@ -1,4 +1,4 @@
-// What an operator needs to know before `recover`.
+// What `status`, `recover` and `restore` derive from the replicas' statuses. No replica acts on it.
 #pragma once
 
 #include "directory/recovery/cluster_view.hpp"
@@ -16,5 +16,15 @@ std::uint32_t count_guaranteed_copies(const ClusterView& view);
 
 /// Returns why even `recover` would form no generation: its source may be of another network.
 std::optional<std::string> find_forced_conflict(const ClusterView& view);
+
+/// Returns the count before any pending addition. Only for advice: after a `restore` it comes from
+/// the own used_address_count, on which the replicas need not agree.
+std::uint32_t find_previous_replica_count(const ClusterView& view);
+
+/// Returns the replica count for `restore` and `recover`. It leaves out the replicas of an addition
+/// that no member has admitted. Those that are added to a single replica are there to be restored.
+std::uint32_t count_started_replicas(std::uint32_t address_count, std::uint32_t used_address_count);
+/// The same, if every running replica agrees that the others have not started.
+std::uint32_t count_started_replicas(const ClusterView& view);
 
 }  // namespace cedarline::directory::recovery

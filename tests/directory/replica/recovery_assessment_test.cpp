@@ -1,4 +1,4 @@
-#include "directory/recovery/loss_bound.hpp"
+#include "directory/replica/recovery_assessment.hpp"
 
 #include <gtest/gtest.h>
 
@@ -47,6 +47,14 @@ TEST(LossBoundTest, RunningReplicaWithoutALogHoldsNoCopy) {
   EXPECT_EQ(count_guaranteed_copies(view), 0);
   get_member(view, 1).mutable_offer()->mutable_log();
   EXPECT_EQ(count_guaranteed_copies(view), 1);
+}
+
+TEST(PreviousReplicaCountTest, IsAValidCountDuringAnAddition) {
+  ClusterView view = make_healthy_view(5);
+  for (const auto& [used_count, expected_count] : {std::pair{2U, 1U}, {3U, 3U}, {4U, 4U}}) {
+    view.statuses[0]->set_used_address_count(used_count);
+    EXPECT_EQ(find_previous_replica_count(view), expected_count);
+  }
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-#include "directory/recovery/loss_bound.hpp"
+#include "directory/replica/recovery_assessment.hpp"
 
 #include <algorithm>
 
@@ -72,6 +72,30 @@ std::uint32_t count_guaranteed_copies(const ClusterView& view) {
   const std::size_t copy_count = Quorum::from_configuration(configuration).get_size();
   return copy_count -
          std::min(copy_count, (ReplicaSet(configuration.participants()) & ~with_log).count());
+}
+
+std::uint32_t find_previous_replica_count(const ClusterView& view) {
+  const Generation* const newest = find_newest_generation(view);
+  if (newest != nullptr && newest->has_configuration()) {
+    return newest->configuration().replica_count();
+  }
+  return view.get_used_address_count() == 2 ? 1 : view.get_used_address_count();
+}
+
+std::uint32_t count_started_replicas(std::uint32_t address_count,
+                                     std::uint32_t used_address_count) {
+  return used_address_count > 2 && used_address_count < address_count ? used_address_count
+                                                                      : address_count;
+}
+
+std::uint32_t count_started_replicas(const ClusterView& view) {
+  std::uint32_t replica_count = 0;
+  for (const std::uint32_t index : list_indexes(view.get_reachable_replicas())) {
+    const std::uint32_t count = count_started_replicas(view.get_replica_count(),
+                                                       view.statuses[index]->used_address_count());
+    replica_count = std::max(replica_count, index < count ? count : view.get_replica_count());
+  }
+  return replica_count;
 }
 
 }  // namespace cedarline::directory::recovery
