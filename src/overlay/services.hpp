@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "overlay/component.hpp"
+#include "protocol/directory/client_distance.hpp"
 #include "protocol/directory/evidence.hpp"
 
 namespace cedarline::overlay {
@@ -96,6 +97,8 @@ struct RoleReport {
   /// Set if this peer can be a witness.
   std::optional<crypto::PublicKey> witness_key;
   std::uint32_t uplink_kbps = 0;
+  /// The greatest among `client_count`.
+  directory::ClientDistance client_distance{};
 };
 
 /// Encrypts one user's presence. Only that user, and mutual contacts that the user does not block,
@@ -198,7 +201,8 @@ class DirectoryService {
     request_permit(now, caller, std::move(callback));
   }
 
-  /// Rate-limited per caller. Fails with unknown_user if there is no such account, and with
+  /// Rate-limited per caller. The hint is empty for a user that has signed out, or is invisible and
+  /// no mutual contact. Fails with unknown_user if there is no such account, and with
   /// `blocked` if `user` has blocked the caller.
   virtual void fetch_location_hint(TimePoint now, UserId user, Callback<Location> callback) = 0;
 
@@ -242,6 +246,8 @@ class AttachmentService {
 
   /// Returns up to `count` cached supernodes at random, attached or not. Works before sign-in.
   virtual std::vector<Address> sample_supernodes(std::size_t count) = 0;
+  /// Tells each attachment, now and later, whether it may show that it holds this user.
+  virtual void set_invisible(TimePoint /*now*/, bool /*is_invisible*/) {}
   /// Returns the cached peers that were reachable and did not serve.
   virtual std::vector<Address> list_candidates() const { return {}; }
 

@@ -56,7 +56,14 @@ struct AudioRateChanged {
 /// This supernode left its role, or dropped attached clients, because of load.
 struct OverloadExit {};
 
-using Trace = std::variant<DirectoryAttemptStarted, DirectoryDatagramSent, AttachmentsChanged,
-                           CallAnswered, MediaPathChanged, AudioRateChanged, OverloadExit>;
+/// The directory does not let this peer serve.
+struct ServiceRefused {
+  enum class Cause : std::uint8_t { unproven_address, evicted };
+  Cause cause{};
+};
+
+using Trace =
+    std::variant<DirectoryAttemptStarted, DirectoryDatagramSent, AttachmentsChanged, CallAnswered,
+                 MediaPathChanged, AudioRateChanged, OverloadExit, ServiceRefused>;
 
 }  // namespace cedarline::overlay

@@ -178,6 +178,14 @@ bool AccountStore::has_blocked(UserId user, UserId other_user) const {
   return account && account->has_blocked(other_user);
 }
 
+bool AccountStore::grants_access(UserId user, UserId other_user) const {
+  if (const auto summary = contact_table_->find_summary(user, other_user)) {
+    return summary->grants_access;
+  }
+  const auto account = find_account(user);
+  return account && account->grants_access(other_user);
+}
+
 void AccountStore::put_account(UserId user, const Account& account) {
   contact_table_->put_account(user, account);
   store_.put_value(encode_store_key(KeyPrefix::account, to_underlying(user)),

@@ -126,6 +126,8 @@ class AccountStore {
   /// An entry has no summary if it has no account.
   std::optional<ListPage> find_page(UserId user, const ListRange& range) const;
   bool has_blocked(UserId user, UserId other_user) const;
+  /// Returns whether `user` lists `other_user` as a contact, and has not blocked it.
+  bool grants_access(UserId user, UserId other_user) const;
   void put_account(UserId user, const Account& account);
 
  private:

@@ -43,6 +43,12 @@ void describe_last_loss(const VersionOffsets& offsets, proto::Response& response
   response.set_first_lost_position(offsets.cut.first_lost_position);
 }
 
+/// Returns whether `row` is of an invisible user of whom `reader` is not a mutual contact.
+bool is_invisible_to(const AccountStore& accounts, const SessionRow& row, UserId reader) {
+  return row.chosen_presence == to_underlying(Presence::invisible) && row.user != reader &&
+         !(accounts.grants_access(row.user, reader) && accounts.grants_access(reader, row.user));
+}
+
 }  // namespace
 
 void SessionService::handle_request(TimePoint now, PendingSessionRequest pending) {
@@ -498,9 +504,12 @@ SessionService::Outcome SessionService::find_location(UserId caller, UserId user
   if (const SessionRow* row = context_.state.get_sessions().find_row(user)) {
     if (has_blocked(*row, caller)) {
       response.set_verdict(proto::CALLER_BLOCKED);
+    } else if (row->session_id != 0 &&
+               !is_invisible_to(context_.state.get_accounts(), *row, caller)) {
+      // Otherwise the reply is empty, so an invisible user looks like one that has signed out.
+      response.set_epoch(to_underlying(row->get_epoch()));
+      add_addresses(*response.mutable_pool()->mutable_supernodes(), decode_hint(row->hint));
     }
-    response.set_epoch(to_underlying(row->get_epoch()));
-    add_addresses(*response.mutable_pool()->mutable_supernodes(), decode_hint(row->hint));
   } else if (!context_.state.get_accounts().find_account(user)) {
     return tl::unexpected(Failure{ErrorCode::unknown_user});
   } else if (context_.state.get_accounts().has_blocked(user, caller)) {

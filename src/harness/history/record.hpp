@@ -241,6 +241,8 @@ struct CallDialed {
   bool is_media_sampled = false;
   /// Of a probe: the device that asked for it, which need not hold the user's session.
   std::optional<DeviceIndex> probed_device;
+  /// The imported lists do not make the two users mutual contacts. Earlier histories lack it.
+  bool is_imported_stranger = false;
 };
 
 /// The reply to the `call` command.

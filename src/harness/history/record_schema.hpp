@@ -156,7 +156,8 @@ inline constexpr auto schema<CallDialed> =
     Schema("call_dialed", Field("call", &CallDialed::call), Field("user", &CallDialed::user),
            Field("purpose", &CallDialed::purpose),
            Field("is_media_sampled", &CallDialed::is_media_sampled),
-           Field("probed_device", &CallDialed::probed_device));
+           Field("probed_device", &CallDialed::probed_device),
+           Field("is_imported_stranger", &CallDialed::is_imported_stranger));
 
 template <>
 inline constexpr auto schema<DialReplied> =

@@ -184,9 +184,14 @@ void CallAgent::dial_user(UserIndex user, const host_message::ProbeRequest& requ
                                       .is_caller = true,
                                       .probe = request,
                                       .hang_up_time = device_.get_time() + ring_timeout});
-  device_.add_record(
-      record::CallDialed{id, user, request.purpose, is_media_sampled,
-                         type == CallType::probe ? std::optional(request.target) : std::nullopt});
+  const auto is_listed = [&](UserIndex owner, UserIndex contact) {
+    return std::ranges::binary_search(
+        device_.get_workload().population.get_contact_graph().list_contacts(owner), contact);
+  };
+  device_.add_record(record::CallDialed{
+      id, user, request.purpose, is_media_sampled,
+      type == CallType::probe ? std::optional(request.target) : std::nullopt,
+      !is_listed(user, device_.get_user()) || !is_listed(device_.get_user(), user)});
   device_.send_command(CommandId{dial_command_flag | to_underlying(id)},
                        {.kind = CommandKind::call, .user = format_user_name(user), .call_id = id});
 }

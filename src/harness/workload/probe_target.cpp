@@ -19,7 +19,7 @@ void ProbeTarget::open_probe(CallPurpose purpose) {
   const Workload& workload = device_.get_workload();
   const TimePoint now = device_.get_time();
   if (is_open() || now < workload.measurement_start || now >= workload.measurement_end ||
-      device_.get_state().is_superseded ||
+      device_.get_state().is_superseded || device_.get_state().presence == Presence::invisible ||
       !device_.is_sampled(workload.options.probe_sample_fraction)) {
     return;
   }

@@ -55,6 +55,7 @@ void Attachments::send_attach(TimePoint now, Attachment& entry) {
 void Attachments::fill_request(TimePoint now, const Attachment& entry,
                                attachment::AttachRequest& request) {
   request.set_is_primary(entry.is_primary_requested);
+  request.set_is_invisible(is_invisible_);
   request.set_is_callable(!entry.is_confirmed() &&
                           entries_.count_entries(&Attachment::is_healthy) > 0);
   if (entry.is_healthy() && !entry.is_primary_requested) {

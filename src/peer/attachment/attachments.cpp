@@ -81,6 +81,18 @@ void Attachments::handle_change(TimePoint now, overlay::Change change) {
   }
 }
 
+void Attachments::set_invisible(TimePoint now, bool is_invisible) {
+  if (std::exchange(is_invisible_, is_invisible) == is_invisible || !is_active_) {
+    return;
+  }
+  for (Attachment& entry : entries_) {
+    if (entry.is_confirmed() || entry.request_number != 0) {
+      send_attach(now, entry);
+    }
+  }
+  update_attachments(now);
+}
+
 void Attachments::start_session(TimePoint now) {
   const overlay::AddressList previous = published_;
   end_session(now, false);

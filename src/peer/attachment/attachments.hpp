@@ -24,6 +24,7 @@ class Attachments final : public overlay::Component,
  public:
   Attachments(overlay::Context& context, overlay::DirectoryService& directory);
 
+  void set_invisible(TimePoint now, bool is_invisible) override;
   void handle_change(TimePoint now, overlay::Change change) override;
   void handle_timeout(TimePoint now) override { update_attachments(now); }
   TimePoint poll_timeout() const override { return deadline_; }
@@ -120,6 +121,7 @@ class Attachments final : public overlay::Component,
   /// Set while a lost primary has no replacement.
   TimePoint shortage_time_ = no_deadline;
   bool is_active_ = false;
+  bool is_invisible_ = false;
   bool has_primary_ = false;
 };
 

@@ -241,6 +241,10 @@ IncomingCall* CallManager::accept_invite(TimePoint now, ByteView payload,
   if (dial != nullptr) {
     dial->set_callee_supernodes(invite->attachments);
   }
+  // Any reply would show an invisible user's session. One who dials the caller shows it anyway.
+  if (dial == nullptr && !context_.contacts.try_admit_caller(now, invite->ticket.claims.user)) {
+    return nullptr;
+  }
   const bool is_new = invite_filter_.get_mutable().add_invite(*invite);
   IncomingCall* incoming =
       find_incoming_call([&](const IncomingCall& call) { return call.has_same_dial(*invite); });

@@ -285,6 +285,12 @@ void ListSynchronizer::handle_list(TimePoint now, overlay::ContactList list) {
   cache_.schedule_store(now);
 }
 
+void ListSynchronizer::request_list_read(TimePoint now) {
+  if (access_limiter_.try_consume(now, access_read_rate, access_reads_max)) {
+    schedule_list_read(now);
+  }
+}
+
 void ListSynchronizer::handle_epoch_floor(TimePoint now, std::uint32_t epoch_floor,
                                           const LossCut& cut) {
   const ContactTable::Header& header = book_.get_header();

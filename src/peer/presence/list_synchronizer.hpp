@@ -33,6 +33,8 @@ class ListSynchronizer {
   void list_contacts(TimePoint now, CommandId id, const std::string& owner_name);
   void change_list(TimePoint now, CommandId id, CommandKind kind, const std::string& user_name);
 
+  /// For a cause that another user controls, so it is rate-limited.
+  void request_list_read(TimePoint now);
   /// Reads the lists, after a delay, if they are of another floor. The claim may be false.
   void handle_epoch_floor(TimePoint now, std::uint32_t epoch_floor, const LossCut& cut = {});
 

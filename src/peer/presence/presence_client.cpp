@@ -16,6 +16,7 @@ PresenceClient::PresenceClient(overlay::Context& context, overlay::DirectoryServ
                                overlay::AttachmentService& attachments)
     : context_(context),
       directory_(directory),
+      attachments_(attachments),
       port_(context.links, link::Channel::presence_client, *this),
       book_(context),
       cache_(context, book_),
@@ -58,10 +59,14 @@ void PresenceClient::set_presence(TimePoint now, CommandId id, Presence presence
   chosen_presence_.set_presence(now, id, presence);
 }
 
-void PresenceClient::choose_session_presence(TimePoint now, const overlay::SessionInfo& session) {
+void PresenceClient::load_device_presence(const overlay::SessionInfo& session) {
   const crypto::TicketClaims& claims = session.ticket.claims;
   chosen_presence_.start_session(claims.user, claims.epoch,
                                  book_.get_header().is_owner_invisible != 0);
+}
+
+void PresenceClient::choose_session_presence(TimePoint now, const overlay::SessionInfo& session) {
+  load_device_presence(session);
   const bool has_account_choice = presence::ChosenPresence::is_settable(session.chosen_presence);
   const Presence account_presence = has_account_choice ? session.chosen_presence : Presence::online;
   const Presence device_presence = chosen_presence_.get_presence();
@@ -93,16 +98,35 @@ void PresenceClient::handle_presence_changed(TimePoint now) {
   if (own_record_.set_presence(chosen_presence_.get_presence())) {
     connection_.mark_record_changed(now);
   }
-  if (book_.set_owner_invisible(chosen_presence_.get_presence() == Presence::invisible)) {
+  if (book_.set_owner_invisible(is_invisible())) {
     cache_.schedule_store(now);
   }
+  attachments_.set_invisible(now, is_invisible());
+}
+
+bool PresenceClient::try_admit_caller(TimePoint now, UserId caller) {
+  if (!is_invisible()) {
+    return true;
+  }
+  if (!book_.has_block_list() || book_.is_blocked(caller) ||
+      book_.has_unconfirmed_revocation(caller)) {
+    return false;
+  }
+  // Only a mutual contact's key is given out. If the caller is invisible too, no record shows that
+  // it has added this user, so the lists are read before the next copy of its invite.
+  const auto contact = book_.get_table()->find_contact(caller);
+  if (contact && !contact->access.presence_key) {
+    synchronizer_.request_list_read(now);
+  }
+  return contact && contact->access.presence_key;
 }
 
 bool PresenceClient::may_be_blocked(UserId user) const {
   return synchronizer_.has_unread_changes() || book_.is_blocked(user);
 }
 
-// A contact's replaced session has no record, or an outdated one, once its successor has published.
+// A contact's session counts as replaced once its successor's record has arrived. It need not have
+// a record itself, because it may be invisible.
 std::optional<overlay::OwnerKey> PresenceClient::answer_key_query(TimePoint now,
                                                                   const link::SessionId& watcher,
                                                                   const overlay::KeyQuery& query) {
@@ -111,7 +135,7 @@ std::optional<overlay::OwnerKey> PresenceClient::answer_key_query(TimePoint now,
     return std::nullopt;
   }
   const auto held_version = book_.get_held_version(watcher.user);
-  if (held_version && held_version->epoch != watcher.epoch && !book_.is_blocked(watcher.user)) {
+  if (held_version && held_version->epoch > watcher.epoch && !book_.is_blocked(watcher.user)) {
     return std::nullopt;
   }
   if (!held_version || book_.is_blocked(watcher.user)) {
@@ -174,6 +198,9 @@ void PresenceClient::handle_change(TimePoint now, overlay::Change change) {
     synchronizer_.schedule_key_check(now);
     if (session->confirmation != overlay::Confirmation::none) {
       start_publication(now, *session);
+    } else {
+      load_device_presence(*session);
+      attachments_.set_invisible(now, is_invisible());
     }
   } else if (change == session_confirmed && session != nullptr) {
     start_publication(now, *session);

@@ -37,6 +37,7 @@ class PresenceClient final : public overlay::Component,
   void set_call_party(TimePoint now, std::optional<UserId> user) override;
 
   bool may_be_blocked(UserId user) const override;
+  bool try_admit_caller(TimePoint now, UserId caller) override;
   overlay::KeyQuery build_key_query(UserId contact) const override {
     return book_.build_key_query(contact);
   }
@@ -68,6 +69,8 @@ class PresenceClient final : public overlay::Component,
   std::vector<overlay::SeenSession> handle_updates(TimePoint now,
                                                    const std::vector<presence::Update>& updates);
   void set_presence(TimePoint now, CommandId id, Presence presence);
+  bool is_invisible() const { return chosen_presence_.get_presence() == Presence::invisible; }
+  void load_device_presence(const overlay::SessionInfo& session);
   /// Reconciles the choices of the sign_in command, the device and the account.
   bool has_confirmed_session() const;
   void start_publication(TimePoint now, const overlay::SessionInfo& session);
@@ -76,6 +79,7 @@ class PresenceClient final : public overlay::Component,
 
   overlay::Context& context_;
   overlay::DirectoryService& directory_;
+  overlay::AttachmentService& attachments_;
   link::Port port_;
   presence::ContactBook book_;
   presence::ContactCache cache_;

@@ -209,7 +209,8 @@ std::optional<ClientTable::Entry> AttachmentHost::admit_client(
     return std::nullopt;
   }
   ClientTable::Entry entry{
-      .client = {*message.session, message.link, is_primary, message.source.address},
+      .client = {*message.session, message.link, is_primary, message.source.address,
+                 request.is_invisible()},
       .attachment_id = previous != nullptr
                            ? previous->attachment_id
                            : static_cast<std::uint32_t>(1 + context_.random.draw_below(UINT32_MAX)),

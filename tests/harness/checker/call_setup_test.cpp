@@ -14,6 +14,15 @@ TEST_F(CallSetup, RingMustComeWithinThreeSeconds) {
   expect_metric("ring_latency_p99", 3.001, 2);
 }
 
+TEST_F(CallSetup, OnlyAStrangersCallToAnInvisibleUserIsLeftOut) {
+  add_command(1s, 1, {.kind = CommandKind::set_presence, .presence = Presence::invisible});
+  add_refused_call(5s, 0, {.call = CallId{1}, .user = 1, .is_imported_stranger = true});
+  add_refused_call(7s, 0, {.call = CallId{2}, .user = 1, .is_imported_stranger = false});
+  add_refused_call(11s, 0, {.call = CallId{4}, .user = 2, .is_imported_stranger = true});
+  expect_metric("call_failure_rate", 1, 2);
+  EXPECT_EQ(check_history().counters.at("calls_to_invisible_strangers"), 1);
+}
+
 TEST_F(CallSetup, AudioMustFlowBothWaysWithinOneSecond) {
   add_connected_call(5s, 1s);
   expect_metric("call_failure_rate", 0, 1);

@@ -48,6 +48,18 @@ TEST_F(NoStaleRing, RingAfterSignOutFails) {
   expect_violation("no_stale_ring", "session had ended");
 }
 
+TEST_F(NoStaleRing, StrangerMustNotRingAnInvisibleUser) {
+  add_command(1s, 1, {.kind = CommandKind::set_presence, .presence = Presence::invisible});
+  add_ring(5s, 0, {.call = call, .user = 1, .is_imported_stranger = true});
+  expect_violation("no_stale_ring", "rang an invisible user");
+}
+
+TEST_F(NoStaleRing, HistoryThatDoesNotShowAStrangerAllowsTheRingOfAnInvisibleUser) {
+  add_command(1s, 1, {.kind = CommandKind::set_presence, .presence = Presence::invisible});
+  add_ring(5s, 0, {call, 1});
+  expect_pass();
+}
+
 TEST_F(NoStaleRing, DialNeedsAReplyAndARingOfTheRightUser) {
   add_record(1s, 0, record::CallDialed{call, 1});
   expect_violation("no_stale_ring", "no reply within 5 s");

@@ -38,6 +38,10 @@ void CallSetup::handle_record(const Device& device, const record::CallDialed& di
   if (!device.status.is_available || callee == nullptr || !callee->current->status.is_available) {
     return;
   }
+  if (state_.is_hidden_from(*callee->current, device, dial)) {
+    ++hidden_callee_count_;
+    return;
+  }
   Call& call = get_call(dial.call);
   call.caller = &device;
   call.callee = callee->current;
@@ -274,6 +278,7 @@ void CallSetup::add_findings(Findings& findings) {
   findings.metrics["ring_latency_p99"] = ring_latencies_.compute_quantile(990);
   findings.counters["calls_dialed"] = dialed_count_;
   findings.counters["calls_excluded"] = dialed_count_ - total.call_count;
+  findings.counters["calls_to_invisible_strangers"] = hidden_callee_count_;
   findings.counters["calls_busy"] = busy_count_;
   findings.counters["calls_answered"] = answered_count_;
   findings.counters["calls_failed"] = static_cast<std::uint64_t>(total.failure_count);

@@ -80,6 +80,7 @@ class CallSetup : public Analyzer {
   CauseTable causes_;
   std::uint64_t dialed_count_ = 0;
   std::uint64_t busy_count_ = 0;
+  std::uint64_t hidden_callee_count_ = 0;
   std::uint64_t answered_count_ = 0;
   std::uint64_t forced_failure_count_ = 0;
 };

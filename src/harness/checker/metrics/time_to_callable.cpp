@@ -27,6 +27,10 @@ void TimeToCallable::handle_record(const Device& device, const record::CallDiale
   const DeviceIndex target_index = dial.probed_device.value_or(no_device);
   probes_.get_or_add(dial.call, state_.get_time()) = {target_index, state_.get_time()};
   if (const Device* target = state_.find_device(target_index)) {
+    if (state_.is_hidden_from(*target, device, dial)) {
+      close_sample(*target, false);
+      return;
+    }
     const Device* primary = state_.find_device(target->primary.supernode);
     open_sample(*target,
                 primary != nullptr ? state_.get_clock_error(device, *primary) : Duration{});

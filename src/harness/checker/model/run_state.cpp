@@ -174,7 +174,21 @@ void RunState::apply_body(Device& device, const record::Rebound& /*rebound*/) {
   device.rebound_at = now_;
 }
 
+bool RunState::is_hidden_from(const Device& callee, const Device& caller,
+                              const record::CallDialed& dial) const {
+  const auto is_presence_command = [](const PendingCommand& pending) {
+    return pending.command.kind == CommandKind::set_presence;
+  };
+  return dial.is_imported_stranger && callee.presence == Presence::invisible &&
+         std::ranges::none_of(get_pending_commands(callee), is_presence_command) &&
+         !added_pairs_.contains(
+             std::pair<UserIndex, UserIndex>(std::minmax(caller.user->index, callee.user->index)));
+}
+
 void RunState::apply_body(Device& device, const record::CommandSent& command) {
+  if (command.kind == CommandKind::add_contact) {
+    added_pairs_.emplace(std::minmax(device.user->index, command.user));
+  }
   pending_commands_[device.index].push_back({command, now_, get_active_time(device)});
   if (command.kind == CommandKind::sign_in) {
     device.login_password = command.value;

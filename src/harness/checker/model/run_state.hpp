@@ -72,6 +72,10 @@ class RunState {
   const User* find_user(UserIndex index) const;
   const PendingCommand* find_command(const Device& device, std::uint32_t id) const;
   std::span<const PendingCommand> get_pending_commands(const Device& device) const;
+  /// Whether the history shows that `callee` is invisible now, and that `caller` is no mutual
+  /// contact.
+  bool is_hidden_from(const Device& callee, const Device& caller,
+                      const record::CallDialed& dial) const;
   std::uint32_t get_primary_client_count(const Device& supernode) const;
   /// Both stand still from Phase::finished, when hosts end their processes without a record.
   Duration get_active_time(const Device& device) const;
@@ -130,6 +134,8 @@ class RunState {
   std::multiset<std::pair<std::uint8_t, DirectoryFault>> directory_faults_;
   Duration quorum_lost_at_ = infinite_future;
   Duration directory_fault_changed_at_ = infinite_past;
+  /// Pairs of which either user has sent add_contact for the other, the lower index first.
+  absl::flat_hash_set<std::pair<UserIndex, UserIndex>> added_pairs_;
   bool has_lost_host_;
   std::vector<StatusChange> status_changes_;
 };

@@ -25,6 +25,10 @@ void NoStaleRing::handle_record(const Device& device, const record::CallDialed& 
   Dial& entry = dials_.get_or_add(dial.call, state_.get_time());
   entry.caller = &device;
   entry.user = dial.user;
+  if (const User* callee = state_.find_user(dial.user);
+      callee != nullptr && state_.is_hidden_from(*callee->current, device, dial)) {
+    entry.hidden_dial = dial;
+  }
   entry.sent_at = state_.get_time();
   entry.sent_active_time = state_.get_active_time(device);
 }
@@ -41,6 +45,10 @@ void NoStaleRing::handle_record(const Device& device, const record::Ringing& rin
   Dial& dial = dials_.get_or_add(ringing.call, now);
   if (dial.ringing_device == nullptr || device.user->index != dial.user) {
     dial.ringing_device = &device;
+  }
+  if (dial.hidden_dial && state_.is_hidden_from(device, *dial.caller, *dial.hidden_dial)) {
+    state_.add_violation(result_, device,
+                         fmt::format("call {} of a stranger rang an invisible user", id));
   }
   if (device.is_replaced() &&
       now > device.replaced_at + state_.get_clock_error(device, *device.replaced_by)) {

@@ -34,6 +34,8 @@ class NoStaleRing : public Analyzer {
     Duration sent_active_time{};
     std::optional<Duration> reply_active_time;
     bool has_succeeded = false;
+    /// Set if the callee was hidden from the caller at the dial.
+    std::optional<record::CallDialed> hidden_dial;
     const Device* ringing_device = nullptr;
   };
 
