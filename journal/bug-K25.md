@@ -18,3 +18,7 @@ replicas wait, and `status` gives the `recover` command and its risk.
 `ExpectedFailureMajorityFormsRightAfterTheLossOfAReplica`.
 
 **Cost.** None.
+
+## Outcome
+
+It remains for three and five replicas. [Four and six](even-counts.md) form without one participant, and the runbook sets up six.

@@ -14,3 +14,7 @@ only after every replica is upgraded. Replicas of ff51f76 and 6eebdbf are all st
 it, because a replica's status does not name its build.
 
 **Test.** None: the project's tests have no program of 945a53e.
+
+## Outcome
+
+The state no longer exists. Every earlier release has another `state_machine_version`, so it forms no generation with this one, and no count falls to one in place.

@@ -11,3 +11,9 @@ saturated or has a `sign_in_capacity`, and the total only if each serving replic
 
 **Test.** `test_recover_is_not_advised_for_missing_replicas_but_works` replaces the test that expected the command, together with
 `test_status_and_metrics_give_a_recover_command_when_waiting_cannot_help`. `test_status_states_no_capacity_that_was_not_measured` and a case in `alert-rule-tests.yml` are new.
+
+## With witnesses
+
+Waiting now costs new calls only once the witnesses' leases end, so the command is also given for missing replicas in the leases' last hour
+(`AdvisesRecoverForAMissingReplicaOnlyInTheLastHourOfTheLeases`). After their end it is withheld again: a coverage of 0 also describes a replica that has just
+started, and a network without witnesses.

@@ -6,7 +6,7 @@ What the known issues do not show: what was not run, what got worse, and what mu
 
 | Mechanism | State | Outside test |
 |---|---|---|
-| [Certified stores](certified-stores.md) | Built. A wrongly applied entry is still found only by a comparison. The seeded schedules do not run its rules. etcd 3.5 was only mocked. e01d251 has a test of a hung page that has never run | **3 minutes**, no find. It needs a full one |
+| [Certified stores](certified-stores.md) | Built. A wrongly applied entry is still found only by a comparison. The seeded schedules do not run its rules. etcd 3.5 was only mocked. | **3 minutes**, no find. It needs a full one |
 | [Signed history](signed-history.md) | Built | 16 minutes: six finds, all fixed |
 | Safe side, lasting notices | Built. Its models were written with or after the code. A snapshot can still get a false `superseded` | 30 minutes: no loss and no stale ring |
 | Access by key | Keys and the stored choice are built. **Open:** [M13](bug-M13.md), whose attempt (d47b6ea) missed two bounds; a relay-only caller's address | 13 minutes |
