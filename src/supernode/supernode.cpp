@@ -277,9 +277,7 @@ void Supernode::handle_tick(TimePoint now) {
     update_candidacy(now, elapsed);
   }
   update_role(now);
-  witness_host_->handle_tick(now, {.is_reachable = reachability_.is_reachable(),
-                                   .is_serving = service_ != nullptr,
-                                   .address = gossip_.get_own_address()});
+  witness_host_->handle_tick(now, reachability_.is_reachable(), gossip_.get_own_address());
   report_role(now);
 
   if (service_) {
@@ -741,6 +739,7 @@ void Supernode::stop_serving(TimePoint now) {
 }
 
 void Supernode::update_role(TimePoint now) {
+  witness_host_->set_serving(service_ != nullptr);
   tunnel_.set_forwarding(service_ != nullptr);
   tunnel_.set_directory_reachable(reporter_.is_directory_reachable());
   Role role = Role::client;

@@ -54,7 +54,7 @@ void parse_answers(test::WitnessNetwork& world, std::vector<witness::Evidence>& 
 }  // namespace
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
-  test::WitnessNetwork world;
+  test::WitnessNetwork world(1);
   world.create_roster(0);
   // One node is both a member and a supernode.
   test::WitnessNode& node = *world.members[0][0];

@@ -3,6 +3,7 @@
 
 #include <deque>
 #include <map>
+#include <ranges>
 
 #include "base/epoch.hpp"
 #include "harness/engine/model_suite.hpp"
@@ -40,7 +41,8 @@ class WitnessNode final : public Node,
     client->handle_timeout(now);
     if (now >= tick_time_) {
       tick_time_ = now + 1s;
-      witness_host->handle_tick(now, {true, is_serving, host.address});
+      witness_host->set_serving(is_serving);
+      witness_host->handle_tick(now, true, host.address);
     }
   }
   TimePoint poll_timeout() const override {
@@ -91,7 +93,8 @@ struct WitnessNetwork : private Node {
   static constexpr std::array<witness::UserRange, 2> shards{
       {{.last = UserId{UINT64_MAX / 2}}, {.first = UserId{UINT64_MAX / 2 + 1}}}};
 
-  WitnessNetwork() {
+  /// With fewer members for each shard than a roster has, it repeats them.
+  explicit WitnessNetwork(std::size_t member_count = witness::roster_size) {
     config.network = {.replicas = {replica.address}, .ticket_keys = {directory_keys.public_key}};
     connect_replica();
     for (int index = 0; index < 4; ++index) {
@@ -101,8 +104,8 @@ struct WitnessNetwork : private Node {
     for (std::size_t index = 0; index < supernodes.size(); ++index) {
       supernodes[index]->attachments = {supernodes[(index + 1) % 4]->host.address};
     }
-    for (std::size_t index = 0; index < shards.size() * witness::roster_size; ++index) {
-      members.at(index / witness::roster_size).push_back(&add_client(UserId{1000 + index}));
+    for (std::size_t index = 0; index < shards.size() * member_count; ++index) {
+      members.at(index / member_count).push_back(&add_client(UserId{1000 + index}));
     }
     network.run_for(1s);
   }
@@ -128,7 +131,7 @@ struct WitnessNetwork : private Node {
     witness::Roster& roster = rosters.at(shard_index);
     roster = {.id = {0, ++position}, .range = shards.at(shard_index)};
     for (std::size_t index = 0; index < witness::roster_size; ++index) {
-      const WitnessNode& member = *members.at(shard_index)[index];
+      const WitnessNode& member = *members.at(shard_index)[index % members[0].size()];
       roster.members.at(index) = {
           witness::compute_member_id(suite, member.witness_host->get_offered_key().value()),
           member.host.address};
@@ -162,7 +165,7 @@ struct WitnessNetwork : private Node {
     directive.set_roster_position(roster.id.position);
     directive.set_first_user(to_underlying(roster.range.first));
     directive.set_last_user(to_underlying(roster.range.last));
-    for (const WitnessNode* member : std::span(members.at(shard_index)).first(member_count)) {
+    for (const WitnessNode* member : members.at(shard_index) | std::views::take(member_count)) {
       directive.set_lease_nonce(lease_nonces[member->host.address]);
       replica.send(
           {member->host.address},

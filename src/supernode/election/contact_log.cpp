@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "link/messages.hpp"
-#include "wire/datagram.hpp"
+#include "protocol/witness/datagram_type.hpp"
 
 namespace cedarline::supernode {
 namespace {
@@ -14,7 +14,7 @@ constexpr std::size_t contacts_max = 16'384;
 bool is_responder_datagram(ByteView datagram) {
   const auto header = wire::parse_header(datagram);
   if (!header || header->family != wire::Family::link) {
-    return false;
+    return witness::open_datagram(datagram, witness::DatagramType::attestation).has_value();
   }
   using enum link::DatagramType;
   const auto type = static_cast<link::DatagramType>(header->type);

@@ -45,27 +45,32 @@ void WitnessHost::handle_sample(TimePoint now, const overlay::PoolSample& sample
   }
 }
 
-void WitnessHost::handle_tick(TimePoint now, const Standing& standing) {
-  const bool is_usable = standing.is_reachable || standing.is_serving;
-  offered_key_ = is_usable ? witness_.offer_key(now) : std::nullopt;
-  if (!standing.is_serving) {
+void WitnessHost::set_serving(bool is_serving) {
+  if (!is_serving) {
     gatherer_.reset();
-  } else if (gatherer_) {
-    gatherer_->erase_expired_polls(now);
-  } else {
+  } else if (!gatherer_) {
     gatherer_.emplace(context_, cache_, gossip_);
   }
+}
+
+void WitnessHost::handle_tick(TimePoint now, bool is_reachable, const Address& address) {
+  const bool is_usable = is_reachable || gatherer_;
+  offered_key_ = is_usable ? witness_.offer_key(now) : std::nullopt;
+  if (gatherer_) {
+    gatherer_->erase_expired_polls(now);
+  }
   if (is_usable || witness_.is_member()) {
-    exchange_summaries(now, standing.is_serving);
+    exchange_summaries(now);
   }
   gossip_.query_directory(now);
   if (witness_.is_member()) {
-    announce_address(now, standing.address);
+    announce_address(now, address);
   }
   cache_.store_changes();
 }
 
-void WitnessHost::exchange_summaries(TimePoint now, bool is_serving) {
+void WitnessHost::exchange_summaries(TimePoint now) {
+  const bool is_serving = gatherer_.has_value();
   const bool is_empty = cache_.get_rosters().get_digest() == 0;
   // A supernode hears of the first roster within seconds, from the directory or from an inquiry.
   if (is_serving && is_empty && directory_digest_ == 0) {

@@ -10,13 +10,6 @@ namespace cedarline::supernode {
 
 class WitnessHost {
  public:
-  struct Standing {
-    bool is_reachable = false;
-    bool is_serving = false;
-    /// Where other peers reach this one, or 0 if that is not known.
-    Address address;
-  };
-
   WitnessHost(TimePoint now, overlay::Context& context,
               RosterGossip::PartnerSampler sample_partner);
 
@@ -24,15 +17,16 @@ class WitnessHost {
   static bool is_own_datagram(ByteView datagram);
   void handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram);
 
-  /// Call every few seconds, and every second while serving.
-  void handle_tick(TimePoint now, const Standing& standing);
+  void set_serving(bool is_serving);
+  /// Call every few seconds, and every second while serving. `address` is 0 if it is not known.
+  void handle_tick(TimePoint now, bool is_reachable, const Address& address);
   void handle_sample(TimePoint now, const overlay::PoolSample& sample);
 
   /// Returns the key for a role report, unless this peer cannot be a witness.
   const std::optional<crypto::PublicKey>& get_offered_key() const { return offered_key_; }
 
  private:
-  void exchange_summaries(TimePoint now, bool is_serving);
+  void exchange_summaries(TimePoint now);
   void announce_address(TimePoint now, const Address& address);
 
   overlay::Context& context_;
