@@ -1,6 +1,6 @@
 # Witnesses: the design, model-checked
 
-**Nothing here is implemented.** These are the rules to code, as checked by `models/witnesses/*.pml`.
+These are the rules behind [witnesses](../docs/witnesses.md) and [rosters](../docs/rosters.md), as checked by `models/witnesses/*.pml`.
 `tests/models/test_witness_models.py` runs them.
 
 ## Problem
