@@ -2,11 +2,12 @@
 
 import signal
 import time
+from pathlib import Path
 
 import pytest
 
 from cluster import Cluster, Replica, kill_replicas, start_replicas, wait_until_serving
-from driver import wait_until
+from driver import Network, wait_until
 from test_absent_replicas import query_status
 from test_resize import add_replicas, remove_replicas
 
@@ -18,6 +19,12 @@ def start_within_deadline(replicas: list[Replica]) -> None:
         replica.start_process()
     wait_until(lambda: all(replica.get_health().get("is_serving") for replica in replicas),
                SERVICE_DEADLINE)
+
+
+@pytest.mark.parametrize("replica_count", [4, 6])
+def test_up_starts_an_even_count(tmp_path: Path, replica_count: int) -> None:
+    with Network(tmp_path, "--replicas", replica_count, "--supernodes", 1) as network:
+        wait_until(lambda: network.get_status()["serving_replicas"] == replica_count)
 
 
 @pytest.mark.parametrize("cluster", [4, 6], indirect=True)

@@ -52,7 +52,7 @@ def test_options() -> None:
         (f"{PEER} --supernode-capacity 0", "from 1 to 100000"),
         (f"{PEER} --supernode-capacity 100001", "from 1 to 100000"),
         (f"{PEER} --listen 127.0.0.1:65536", "65535"),
-        ("up --dir output --replicas 6", "{1,3,5}"),
+        ("up --dir output --replicas 7", "{1,3,4,5,6}"),
         ("up --dir output --supernodes 257", "256"),
         ("up --dir output --base-port 65518", "port"),
         ("init --dir output --replica 127.0.0.1:7400 127.0.0.2:7400", "1 or 3 to 6"),

@@ -98,7 +98,7 @@ void add_up_command(CLI::App& app) {
   command
       .add_option("--replicas", layout.replica_count,
                   fmt::format("Directory replicas [{}]", local_network::default_replica_count))
-      ->check(CLI::IsMember({1, 3, 5}));
+      ->check(CLI::IsMember({1, 3, 4, 5, 6}));
   command.add_option("--supernodes", layout.supernode_count, "Supernodes")
       ->check(CLI::Range(0U, local_network::supernodes_max))
       ->capture_default_str();

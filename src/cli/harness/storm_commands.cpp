@@ -63,7 +63,7 @@ void add_prepare_swarm_command(CLI::App& app) {
       ->delimiter(',')
       ->required();
   command.add_option("--replicas", preparation->replica_count, "They run on the first hosts")
-      ->check(CLI::IsMember({1, 3, 5}))
+      ->check(CLI::IsMember({1, 3, 4, 5, 6}))
       ->capture_default_str();
   command.add_flag("--dedicated-replicas", preparation->has_dedicated_replicas,
                    "Run no clients on the replicas' hosts");
