@@ -15,15 +15,22 @@ namespace {
 Reply call_function(Client& client, const Command& command) {
   switch (command.kind) {
     case CommandKind::create_account:
-      return client.create_account(command.user, command.password);
+      return command.token.empty()
+                 ? client.create_account(command.user, command.password)
+                 : client.create_account(command.user, command.password, command.token);
     case CommandKind::sign_in:
-      return client.sign_in(command.user, command.password);
+      return command.token.empty() ? client.sign_in(command.user, command.password)
+                                   : client.sign_in_with_token(command.user, command.token);
     case CommandKind::sign_out:
       return client.sign_out();
     case CommandKind::get_status:
       return client.get_status();
     case CommandKind::change_password:
       return client.change_password(command.password, command.new_password);
+    case CommandKind::reset_password:
+      return client.reset_password(command.user, command.token, command.new_password);
+    case CommandKind::delete_account:
+      return client.delete_account(command.password);
     case CommandKind::update_profile:
       return client.update_profile(command.display_name);
     case CommandKind::get_profile:

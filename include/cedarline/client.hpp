@@ -57,6 +57,9 @@ struct ClientOptions {
   /// bytes. Each call starts at 400. It falls to 20 (8 kbit/s) while a link or relay is short of
   /// bandwidth. Larger frames stay valid, but those that do not fit are then dropped.
   std::function<void(CallId, std::size_t frame_size_max)> on_audio_rate;
+  /// Up to four numbers, such as "2.10.1". The operator can refuse the sign-ins of older versions,
+  /// and sees call outcomes by version. Without one, the application counts as version 0.
+  std::string application_version;
 };
 
 /// Every function is thread-safe. Those that return a Reply block, for at most 5 s, and report
@@ -74,14 +77,22 @@ class Client {
 
   /// Does not sign in.
   Reply create_account(std::string user, std::string password);
+  /// For a network whose sign-up needs a JSON Web Token.
+  Reply create_account(std::string user, std::string password, std::string token);
   /// Replaces the user's other session. After a refusal that is not final, such as `overloaded`,
   /// the client keeps retrying and reports the outcome in events.
   Reply sign_in(std::string user, std::string password);
   /// `presence` replaces the stored choice before any contact sees the session.
   Reply sign_in(std::string user, std::string password, Presence presence);
+  /// A token is valid once. A JSON Web Token also creates the account, if it does not exist.
+  Reply sign_in_with_token(std::string user, std::string token);
   Reply sign_out();
   Reply get_status();
   Reply change_password(std::string old_password, std::string new_password);
+  /// Needs no session, and ends the user's.
+  Reply reset_password(std::string user, std::string token, std::string new_password);
+  /// Erases the signed-in user's account, and ends the session.
+  Reply delete_account(std::string password);
   Reply update_profile(std::string display_name);
   Reply get_profile();
 

@@ -60,13 +60,17 @@ enum class ErrorCode : std::uint8_t {
   unknown_call,
   cancelled,
   storage_failure,
-  upgrade_required,  ///< The directory no longer supports this wire version.
+  upgrade_required,  ///< The directory refuses this wire version or application version.
   /// The directory cannot prove the login newer than the stored one. A new `sign_in` is.
   login_order_unknown,
   /// The state directory is a snapshot or a copy, and a later version of it has resumed.
   stale_state,
   /// The directory asks the library to fetch another challenge. No reply or event has it.
   challenge_expired,
+  account_suspended,
+  invalid_token,   ///< Expired, used, revoked, or not valid for this user and network.
+  token_required,  ///< This network creates an account only with a token.
+  unauthorized,    ///< Only of `cedarline admin`: the directory does not know its key.
 };
 
 /// Why a call did not ring. A callee that blocks the caller is `callee_offline`, signed in or not.
@@ -88,8 +92,8 @@ struct Error {
 };
 
 enum class CommandKind : std::uint8_t {
-  create_account,  ///< user, password
-  sign_in,         ///< user, password, initial_presence
+  create_account,  ///< user, password; token, if the network requires one
+  sign_in,         ///< user, password or token, initial_presence
   sign_out,
   get_status,
   change_password,  ///< password (the old one), new_password
@@ -100,11 +104,13 @@ enum class CommandKind : std::uint8_t {
   block_user,      ///< user
   unblock_user,    ///< user
   list_contacts,
-  set_presence,  ///< presence
-  call,          ///< user; call_id is drawn at random unless it is given
-  answer,        ///< call_id
-  reject,        ///< call_id
-  hang_up,       ///< call_id
+  set_presence,    ///< presence
+  call,            ///< user; call_id is drawn at random unless it is given
+  answer,          ///< call_id
+  reject,          ///< call_id
+  hang_up,         ///< call_id
+  reset_password,  ///< user, token, new_password
+  delete_account,  ///< password
 };
 
 /// CommandKind lists the fields that each command reads.
@@ -121,6 +127,8 @@ struct Command {
   bool is_pipelined = false;
   /// The presence from the first moment of the session. Without it, the stored choice applies.
   std::optional<Presence> initial_presence;
+  /// From `cedarline admin issue-token`, or a JSON Web Token of the operator's identity service.
+  std::string token;
 };
 
 struct Contact {

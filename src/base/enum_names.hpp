@@ -59,13 +59,17 @@ inline constexpr auto enum_names<ErrorCode> =
                                      "upgrade_required",
                                      "login_order_unknown",
                                      "stale_state",
-                                     "challenge_expired"});
+                                     "challenge_expired",
+                                     "account_suspended",
+                                     "invalid_token",
+                                     "token_required",
+                                     "unauthorized"});
 
 template <>
 inline constexpr auto enum_names<CommandKind> = std::to_array<std::string_view>(
     {"create_account", "sign_in", "sign_out", "get_status", "change_password", "update_profile",
      "get_profile", "add_contact", "remove_contact", "block_user", "unblock_user", "list_contacts",
-     "set_presence", "call", "answer", "reject", "hang_up"});
+     "set_presence", "call", "answer", "reject", "hang_up", "reset_password", "delete_account"});
 
 template <>
 inline constexpr auto enum_names<CallEndReason> = std::to_array<std::string_view>(

@@ -36,6 +36,8 @@ inline constexpr auto command_table = std::to_array<CommandEntry>({
     {"sign-history", directory_program, "Sign the history for a `restore` or `recover`"},
     {"add-replicas", directory_program, "Add replicas to a serving directory"},
     {"remove-replicas", directory_program, "Remove the last replicas of a serving directory"},
+    {"admin", directory_program, "Manage accounts, supernodes and settings of a running network"},
+    {"create-admin-key", directory_program, "Create a key for `admin`, and print its public key"},
     {"simulate", harness_program, "Run a scenario in virtual time"},
     {"storm", harness_program, "Run a scenario on real processes and sockets"},
     {"prepare-swarm", harness_program, "Write the addresses and keys of a multi-machine run"},

@@ -19,6 +19,7 @@ constexpr Duration retry_delay_min = 200ms;
 /// A storage_failure at the deadline is of a slow write, which a retry finds finished.
 bool is_final(ErrorCode code, Duration attempt_duration) {
   return code == ErrorCode::wrong_password || code == ErrorCode::unknown_user ||
+         code == ErrorCode::account_suspended || code == ErrorCode::token_required ||
          code == ErrorCode::invalid_argument || code == ErrorCode::limit_exceeded ||
          (code == ErrorCode::storage_failure && attempt_duration < command_timeout);
 }

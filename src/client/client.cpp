@@ -22,6 +22,13 @@ Reply Client::create_account(std::string user, std::string password) {
                           .password = std::move(password)});
 }
 
+Reply Client::create_account(std::string user, std::string password, std::string token) {
+  return execute_command({.kind = CommandKind::create_account,
+                          .user = std::move(user),
+                          .password = std::move(password),
+                          .token = std::move(token)});
+}
+
 Reply Client::sign_in(std::string user, std::string password) {
   return execute_command(
       {.kind = CommandKind::sign_in, .user = std::move(user), .password = std::move(password)});
@@ -34,6 +41,11 @@ Reply Client::sign_in(std::string user, std::string password, Presence presence)
                           .initial_presence = presence});
 }
 
+Reply Client::sign_in_with_token(std::string user, std::string token) {
+  return execute_command(
+      {.kind = CommandKind::sign_in, .user = std::move(user), .token = std::move(token)});
+}
+
 Reply Client::sign_out() { return execute_command({.kind = CommandKind::sign_out}); }
 
 Reply Client::get_status() { return execute_command({.kind = CommandKind::get_status}); }
@@ -42,6 +54,17 @@ Reply Client::change_password(std::string old_password, std::string new_password
   return execute_command({.kind = CommandKind::change_password,
                           .password = std::move(old_password),
                           .new_password = std::move(new_password)});
+}
+
+Reply Client::reset_password(std::string user, std::string token, std::string new_password) {
+  return execute_command({.kind = CommandKind::reset_password,
+                          .user = std::move(user),
+                          .new_password = std::move(new_password),
+                          .token = std::move(token)});
+}
+
+Reply Client::delete_account(std::string password) {
+  return execute_command({.kind = CommandKind::delete_account, .password = std::move(password)});
 }
 
 Reply Client::update_profile(std::string display_name) {

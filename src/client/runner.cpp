@@ -58,6 +58,18 @@ Address resolve_advertised_address(const ClientOptions& options) {
   return *address;
 }
 
+ApplicationVersion select_application_version(const ClientOptions& options) {
+  if (options.application_version.empty()) {
+    return options.supernode.mode == SupernodeMode::always ? ApplicationVersion::infrastructure
+                                                           : ApplicationVersion::unspecified;
+  }
+  const Result<ApplicationVersion> version = parse_application_version(options.application_version);
+  if (!version) {
+    throw InputError("the application version is invalid: " + version.error().message);
+  }
+  return *version;
+}
+
 overlay::PeerConfig make_peer_config(const ClientOptions& options) {
   if (options.network_file.empty() || options.state_directory.empty()) {
     throw InputError("the network file and the state directory must not be empty paths");
@@ -75,7 +87,8 @@ overlay::PeerConfig make_peer_config(const ClientOptions& options) {
           .supernode = supernode,
           .allows_direct_media = options.allows_direct_media,
           .sends_telemetry = options.sends_telemetry,
-          .advertised_address = resolve_advertised_address(options)};
+          .advertised_address = resolve_advertised_address(options),
+          .application_version = select_application_version(options)};
 }
 
 }  // namespace

@@ -13,11 +13,17 @@ const std::vector<CommandSyntax>& get_command_syntaxes() {
   using enum CommandKind;
   using enum Parameter;
   static const std::vector<CommandSyntax> syntaxes{
-      {create_account, {user, password}, "Create an account"},
-      {sign_in, {user, password}, "Sign in, replacing the user's other session", presence},
+      {create_account, {user, password}, "Create an account", {}, {user, password, token}},
+      {sign_in,
+       {user, password},
+       "Sign in, replacing the user's other session",
+       presence,
+       {user, token}},
       {sign_out, {}, "Sign out; otherwise the next start resumes the session"},
       {get_status, {}, "Show the session, the role and the supernodes"},
       {change_password, {old_password, new_password}, "Change the password"},
+      {reset_password, {user, token, new_password}, "Set a password with a token"},
+      {delete_account, {password}, "Erase the signed-in account"},
       {update_profile, {display_name}, "Set the display name"},
       {get_profile, {}, "Show the display name"},
       {add_contact, {user}, "Add a contact; presence shows once both have added each other"},
@@ -43,7 +49,9 @@ Result<const CommandSyntax*> find_command_syntax(std::string_view name) {
   return make_error(ErrorCode::invalid_argument, "unknown command " + quote_excerpt(name));
 }
 
-bool is_secret(Parameter parameter) { return get_enum_name(parameter).ends_with("password"); }
+bool is_secret(Parameter parameter) {
+  return parameter == Parameter::token || get_enum_name(parameter).ends_with("password");
+}
 
 Result<> set_argument(Command& command, Parameter parameter, std::string text) {
   switch (parameter) {
@@ -56,6 +64,12 @@ Result<> set_argument(Command& command, Parameter parameter, std::string text) {
       break;
     case Parameter::new_password:
       command.new_password = std::move(text);
+      break;
+    case Parameter::token:
+      if (text.empty()) {
+        return make_error(ErrorCode::invalid_argument, "token is empty");
+      }
+      command.token = std::move(text);
       break;
     case Parameter::display_name:
       command.display_name = std::move(text);
@@ -85,8 +99,12 @@ Result<> set_argument(Command& command, Parameter parameter, std::string text) {
 
 std::string quote_excerpt(std::string_view text) {
   constexpr std::size_t excerpt_size_max = 128;
-  const std::string json = nlohmann::json(text.substr(0, excerpt_size_max))
-                               .dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+  return quote_text(text.substr(0, excerpt_size_max));
+}
+
+std::string quote_text(std::string_view text) {
+  const std::string json =
+      nlohmann::json(text).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
   // JSON escapes neither U+007F nor U+0080 to U+009F, which terminals interpret too.
   std::string quoted;
   for (const unsigned char byte : json) {

@@ -17,7 +17,8 @@ enum class Parameter : std::uint8_t {
   new_password,
   display_name,
   presence,
-  call_id
+  call_id,
+  token
 };
 
 struct CommandSyntax {
@@ -25,6 +26,8 @@ struct CommandSyntax {
   std::vector<Parameter> parameters;
   std::string_view summary;
   std::optional<Parameter> optional_parameter;
+  /// If not empty, it replaces `parameters` when the user gives a token.
+  std::vector<Parameter> parameters_with_token;
 };
 
 const std::vector<CommandSyntax>& get_command_syntaxes();
@@ -39,13 +42,16 @@ inline Command make_invalid_sign_in() { return {.kind = CommandKind::sign_in}; }
 /// Sets one field of `command` from its text form.
 Result<> set_argument(Command& command, Parameter parameter, std::string text);
 
-/// Returns the start of `text`, quoted and escaped, for an error message.
+/// Returns `text` quoted, with its control characters escaped.
+std::string quote_text(std::string_view text);
+/// The same for the start of `text`, for an error message.
 std::string quote_excerpt(std::string_view text);
 
 }  // namespace console
 
 template <>
-inline constexpr auto enum_names<console::Parameter> = std::to_array<std::string_view>(
-    {"user", "password", "old_password", "new_password", "display_name", "presence", "call_id"});
+inline constexpr auto enum_names<console::Parameter> =
+    std::to_array<std::string_view>({"user", "password", "old_password", "new_password",
+                                     "display_name", "presence", "call_id", "token"});
 
 }  // namespace cedarline

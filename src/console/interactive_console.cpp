@@ -24,7 +24,8 @@ Result<std::string> prompt_for_password(LineReader& input, CommandKind kind, Par
   if (!password) {
     return make_error(ErrorCode::cancelled, fmt::format("no {} was entered", name));
   }
-  const bool is_new = kind == CommandKind::create_account || parameter == Parameter::new_password;
+  const bool is_new = (kind == CommandKind::create_account && parameter == Parameter::password) ||
+                      parameter == Parameter::new_password;
   if (is_new && input.is_terminal() &&
       input.read_secret(fmt::format("Repeat {}: ", name)) != password) {
     return make_error(ErrorCode::invalid_argument, "the two passwords differ");
@@ -61,6 +62,11 @@ Result<Command> read_command(LineReader& input, const std::string& name, std::st
   }
   const CommandSyntax& syntax = **match;
   Command command{.kind = syntax.kind};
+  constexpr std::string_view token_flag = "--token";
+  const bool has_token = !syntax.parameters_with_token.empty() && argument.ends_with(token_flag);
+  if (has_token) {
+    argument = config::trim_text(argument.substr(0, argument.size() - token_flag.size()));
+  }
   // A second word that is no presence may be a password, which check_argument does not quote.
   if (const std::size_t end = argument.find_first_of(word_separators);
       syntax.optional_parameter == Parameter::presence && end != std::string::npos &&
@@ -68,7 +74,7 @@ Result<Command> read_command(LineReader& input, const std::string& name, std::st
     argument.resize(end);
   }
   Result<> result = check_argument(syntax, argument);
-  for (const Parameter parameter : syntax.parameters) {
+  for (const Parameter parameter : has_token ? syntax.parameters_with_token : syntax.parameters) {
     if (!result) {
       break;
     }

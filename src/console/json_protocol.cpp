@@ -84,7 +84,10 @@ Result<std::string> take_member(InputJson& request, const std::string& name,
 
 Result<Command> parse_arguments(const CommandSyntax& syntax, InputJson& request) {
   Command command{.kind = syntax.kind};
-  std::vector<Parameter> parameters = syntax.parameters;
+  std::vector<Parameter> parameters =
+      request.contains("token") && !syntax.parameters_with_token.empty()
+          ? syntax.parameters_with_token
+          : syntax.parameters;
   if (syntax.optional_parameter && request.contains(get_enum_name(*syntax.optional_parameter))) {
     parameters.push_back(*syntax.optional_parameter);
   }

@@ -72,9 +72,12 @@ std::string format_help() {
     if (syntax.optional_parameter == Parameter::presence) {
       usage += " [PRESENCE]";
     }
-    text += fmt::format("  {:<28} {}\n", usage, syntax.summary);
+    if (!syntax.parameters_with_token.empty()) {
+      usage += " [--token]";
+    }
+    text += fmt::format("  {:<34} {}\n", usage, syntax.summary);
   }
-  return text + fmt::format("  {:<28} Exit", "quit");
+  return text + fmt::format("  {:<34} Exit", "quit");
 }
 
 std::string format_text_error(const Error& error) {

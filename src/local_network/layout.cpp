@@ -7,6 +7,7 @@
 #include "client/account_file.hpp"
 #include "config/network_file.hpp"
 #include "crypto/secure_random.hpp"
+#include "directory/replica/admin_key.hpp"
 #include "directory/replica/cluster_files.hpp"
 #include "runtime/files.hpp"
 #include "runtime/process.hpp"
@@ -93,6 +94,7 @@ directory::ClusterFiles reopen_cluster(const std::filesystem::path& root,
     throw InputError(fmt::format("the network in {} was created with --replicas {}, not {}",
                                  root.string(), replicas.size(), *options.replica_count));
   }
+  directory::add_first_admin_key(root / directory::admin_key_file_name, cluster.config_files);
   if (options.base_port && *options.base_port != replicas.front().port) {
     move_cluster_ports(cluster,
                        choose_base_port(options.base_port, count_ports(replicas.size(), options)));

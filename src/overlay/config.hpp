@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/address.hpp"
+#include "base/application_version.hpp"
 #include "base/policy.hpp"
 #include "cedarline/types.hpp"
 #include "crypto/suite.hpp"
@@ -70,6 +71,7 @@ struct PeerConfig {
   bool sends_telemetry = true;
   /// If set, the directory lists this peer here, and not at the source of its requests.
   Address advertised_address;
+  ApplicationVersion application_version = ApplicationVersion::unspecified;
 };
 
 }  // namespace cedarline::overlay

@@ -15,13 +15,19 @@ constexpr Duration invalid_sign_in_delay = 100ms;
 constexpr Duration resume_wait_max = 2s;
 
 bool has_user_argument(CommandKind kind) {
-  return kind == create_account || kind == sign_in || kind == add_contact ||
-         kind == remove_contact || kind == block_user || kind == unblock_user || kind == call;
+  return kind == create_account || kind == reset_password || kind == sign_in ||
+         kind == add_contact || kind == remove_contact || kind == block_user ||
+         kind == unblock_user || kind == call;
 }
 
 bool is_session_change(CommandKind kind) { return kind == sign_in || kind == sign_out; }
 
-bool needs_session(CommandKind kind) { return !is_session_change(kind) && kind != create_account; }
+bool needs_session(CommandKind kind) {
+  return !is_session_change(kind) && kind != create_account && kind != reset_password;
+}
+
+/// Such a command may end the session, so it runs alone.
+bool is_revocation(CommandKind kind) { return kind == reset_password || kind == delete_account; }
 
 bool needs_directory(CommandKind kind) {
   return needs_session(kind) && kind != call && kind != set_presence;
@@ -42,7 +48,7 @@ Result<> normalize_arguments(Command& command) {
     return make_error(ErrorCode::invalid_argument,
                       "presence must be online, away, busy or invisible");
   }
-  return command.kind == sign_in ? check_password("password", command.password) : Result<>();
+  return command.kind == sign_in ? check_credential(command) : Result<>();
 }
 
 }  // namespace
@@ -115,11 +121,12 @@ bool CommandQueue::has_open_command(CommandKind kind) const {
 // The RequestQueue orders the requests of one session among themselves.
 bool CommandQueue::has_conflict(const Command& command) const {
   const CommandKind kind = command.kind;
-  if (is_session_change(kind)) {
+  if (is_session_change(kind) || is_revocation(kind)) {
     // A dial is cancelled instead: its callee may take the whole timeout.
     return state_->open.size() > state_->open_counts.at(to_underlying(call));
   }
-  if (has_open_command(sign_in) || has_open_command(sign_out)) {
+  if (has_open_command(sign_in) || has_open_command(sign_out) || has_open_command(reset_password) ||
+      has_open_command(delete_account)) {
     return true;
   }
   // In each of these orders, an overtaking command would show a presence to the wrong user.

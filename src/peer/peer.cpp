@@ -233,6 +233,8 @@ void Peer::Components::start_command(TimePoint now, CommandId id, Command comman
     case create_account:
     case sign_out:
     case change_password:
+    case reset_password:
+    case delete_account:
     case update_profile:
     case get_profile:
       session.handle_command(now, id, command);

@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/application_version.hpp"
 #include "base/constants.hpp"
 #include "client/account_file.hpp"
 #include "config/values.hpp"
@@ -27,7 +28,9 @@ struct ProbeClient {
                 .state_directory = options.state_directory / name,
                 .supernode = {.mode = SupernodeMode::never},
                 .allows_direct_media = false,
-                .sends_telemetry = false}),
+                .sends_telemetry = false,
+                .application_version =
+                    format_application_version(ApplicationVersion::infrastructure)}),
         account(load_or_generate_account(options.state_directory / (name + ".toml"))) {}
 
   /// Starts no attempt after reply_deadline, so that a directory outage is counted as failed calls.

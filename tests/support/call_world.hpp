@@ -345,6 +345,7 @@ struct CallClient final : CallNode,
   overlay::KeyQuery build_key_query(UserId) const override { return {}; }
   std::optional<overlay::OwnerKey> answer_key_query(TimePoint, const link::SessionId&,
                                                     const overlay::KeyQuery&) override {
+    ++key_query_count;
     return {};
   }
   void handle_contact_key(TimePoint, UserId, const overlay::OwnerKey&) override {}
@@ -359,6 +360,7 @@ struct CallClient final : CallNode,
 
   std::string name;
   UserId user;
+  int key_query_count = 0;
   std::optional<overlay::SessionInfo> session;
   bool has_started_sign_in = false;
   bool has_block_list = true;

@@ -79,6 +79,10 @@ class DirectoryCluster final : private Node {
                                    .keys = keys,
                                    .boot_clock_id = replica.boot_count,
                                    .history_fence = replica.history_fence,
+                                   .host = {[this] { return get_unix_time(); },
+                                            [this](const auto&... arguments) {
+                                              return verify_identity_token(arguments...);
+                                            }},
                                    .roster_record = replica.roster_record},
         directory::DirectoryEnvironment{replica.host, random, suite, replica, replica.store});
     replica.host.node = replica.directory.get();
@@ -129,6 +133,8 @@ class DirectoryCluster final : private Node {
     }
   }
 
+  std::int64_t get_unix_time() const { return 1'800'000'000 + network.now.time_since_epoch() / 1s; }
+
   bool is_replica(const Address& address) const {
     return std::ranges::count(config.network.replicas, address) > 0;
   }
@@ -139,6 +145,7 @@ class DirectoryCluster final : private Node {
   directory::DirectoryKeys keys;
   /// Its policy is that of the replicas too.
   overlay::PeerConfig config;
+  directory::IdentityVerifier verify_identity_token;
   LogFaults log_faults;
   std::size_t combined_batch_count = 0;
   std::deque<Replica> replicas;

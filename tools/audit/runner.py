@@ -11,6 +11,7 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from audit.account_changes import AccountChanges
 from audit.checker import check_record
 from audit.deployment import Deployment
 from audit.faults import RECOVERY_TIMEOUT, FaultInjector
@@ -46,8 +47,8 @@ def check_assertions(verdict: Verdict, rule: str) -> Iterator[None]:
         verdict.check_rule(rule, True)
 
 
-def run_under_load(workloads: list[Device | Trials], run_faults: Callable[[], None],
-                   verdict: Verdict) -> None:
+def run_under_load(workloads: list[Device | Trials | AccountChanges],
+                   run_faults: Callable[[], None], verdict: Verdict) -> None:
     stop_event = threading.Event()
     with ThreadPoolExecutor(len(workloads)) as executor:
         futures = [executor.submit(workload.run_workload, stop_event) for workload in workloads]
@@ -183,6 +184,8 @@ class Audit:
                     duration: float) -> None:
         call_ends = [self._start_user(user, "--relay-only") for user in ("caller", "callee")]
         connect_call(*call_ends)
+        account_changes = self._deployment.enter_context(
+            AccountChanges(self._directory / "operator", self._deployment))
         process_faults = ProcessFaults(injector)
         network_faults = NetworkFaults(injector, [device.host for device in devices]
                                        + [host for trial in trials for host in trial.hosts])
@@ -193,7 +196,10 @@ class Audit:
             injector.run_faults(minor_faults, major_faults, (1 - MINOR_FAULT_SHARE) * duration)
             injector.run_faults(minor_faults, [], MINOR_FAULT_SHARE * duration)
 
-        run_under_load([*devices, *trials], run_faults, self.verdict)
+        run_under_load([*devices, *trials, account_changes], run_faults, self.verdict)
+        if self._is_network_usable():
+            with check_assertions(self.verdict, "recovery.operator_is_served"):
+                account_changes.check_changes(self.verdict)
         if self._is_network_usable():
             check_convergence(devices, self.verdict)
         if self._is_network_usable():

@@ -43,12 +43,19 @@ class Interface(abc.ABC):
         return next(line for line in self._process.stdout if re.match(pattern, line))
 
 
+def get_separator(command: str, key: str) -> str:
+    """The console prompts for each secret."""
+    if (command, key) == ("sign_in", "token"):
+        return " --token\n"
+    return "\n" if key.endswith(("password", "token")) else " "
+
+
 class TextInterface(Interface):
     name = "text"
 
     def time_requests(self, requests: list[Message]) -> float:
         lines = [request["command"] + "".join(
-            ("\n" if key.endswith("password") else " ") + str(value)
+            get_separator(request["command"], key) + str(value)
             for key, value in request.items() if key != "command") for request in requests]
         start_time = time.perf_counter()
         self._write_lines(lines)

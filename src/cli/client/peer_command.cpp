@@ -102,6 +102,8 @@ void add_peer_command(CLI::App& app) {
                    "Relay every call, and do not offer this address to the other party");
   command.add_flag("!--no-telemetry", options.sends_telemetry,
                    "Report no call outcomes, state or version to the directory");
+  command.add_option("--application-version", options.application_version,
+                     "Of the application that runs this peer, such as 2.10.1");
   command.add_option("--sound-device", options.audio.sound_device,
                      "An ALSA device, or none [default when interactive, otherwise none]");
   command.add_option("--audio-input", options.audio.input_file, "A WAV file to speak in each call");

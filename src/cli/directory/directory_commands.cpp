@@ -6,7 +6,9 @@
 
 #include "cli/directory/commands.hpp"
 #include "config/network_file.hpp"
+#include "directory/identity/identity_token.hpp"
 #include "directory/replica/account_file.hpp"
+#include "directory/replica/admin_key.hpp"
 #include "directory/replica/backup.hpp"
 #include "directory/replica/bulk_import.hpp"
 #include "directory/replica/cluster_files.hpp"
@@ -37,7 +39,9 @@ void print_signing_key_notice(const fs::path& path) {
 
 void add_directory_command(CLI::App& app) {
   CLI::App& command = add_command(app, "directory");
-  command.callback([config = add_config_option(command)] { directory::run_replica(*config); });
+  command.callback([config = add_config_option(command)] {
+    directory::run_replica(*config, directory::verify_identity_token);
+  });
 }
 
 void add_init_command(CLI::App& app) {
@@ -70,6 +74,7 @@ void add_init_command(CLI::App& app) {
       fmt::print("  cedarline directory --config {}\n", config_file.string());
     }
     print_signing_key_notice(fs::path(*root) / directory::signing_key_file_name);
+    print_signing_key_notice(fs::path(*root) / directory::admin_key_file_name);
   });
 }
 
@@ -148,7 +153,7 @@ void add_sign_history_command(CLI::App& app) {
   command
       .add_option("--replica-count", *replica_count,
                   "Of the restored directory; by default, the last signed one")
-      ->check(CLI::IsMember({1, 3, 5}));
+      ->check(CLI::IsMember({1, 3, 4, 5, 6}));
   const auto nonces = std::make_shared<std::vector<std::string>>();
   command
       .add_option("--nonce", *nonces,

@@ -6,5 +6,6 @@ int main(int argument_count, char** arguments) {
     add_up_command(app);
     add_directory_commands(app);
     add_resize_commands(app);
+    add_admin_commands(app);
   });
 }

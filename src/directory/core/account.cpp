@@ -5,7 +5,7 @@
 #include "crypto/key_chain.hpp"
 #include "crypto/user_name.hpp"
 #include "directory/core/contact_table.hpp"
-#include "directory/core/store_format.hpp"
+#include "directory/core/stored_message.hpp"
 #include "wire/protobuf.hpp"
 
 namespace cedarline::directory {
@@ -70,6 +70,15 @@ void Account::advance_presence_key(std::uint32_t offset) {
   attributes.set_grant_key_step(is_chain_exhausted ? 0 : step + 1);
 }
 
+void Account::void_token_logins() {
+  if (attributes.has_tokens()) {
+    for (proto::UsedToken& used : *attributes.mutable_tokens()->mutable_used_tokens()) {
+      used.clear_login_verifier();
+      used.clear_login_expiry_time();
+    }
+  }
+}
+
 Bytes encode_account(const Account& account) {
   wire::Writer header;
   header.write(format_version);
@@ -100,7 +109,14 @@ Bytes encode_account(const Account& account) {
 }
 
 AccountStore::AccountStore(KeyValueStore& store, std::size_t contact_table_size_max)
-    : store_(store), contact_table_(std::make_unique<ContactTable>(contact_table_size_max)) {}
+    : store_(store), contact_table_(std::make_unique<ContactTable>(contact_table_size_max)) {
+  store.scan_prefix(
+      std::array{to_underlying(KeyPrefix::deletion)}, [this](ByteView key, ByteView value) {
+        const auto number = static_cast<std::uint32_t>(decode_number(value, "a deletion"));
+        deletion_numbers_[UserId{get_key_number(key)}] = number;
+        deletion_count_ = std::max(deletion_count_, number);
+      });
+}
 
 AccountStore::~AccountStore() = default;
 
@@ -119,12 +135,20 @@ bool AccountStore::load_contact_table(const std::stop_token& stop_token) const {
   return !is_stopped();
 }
 
-std::optional<Account> AccountStore::find_account(UserId user) const {
+std::optional<Account> AccountStore::find_record(UserId user) const {
   const auto value = store_.get_value(encode_store_key(KeyPrefix::account, to_underlying(user)));
   if (!value) {
     return std::nullopt;
   }
   return decode_account(*value);
+}
+
+std::optional<Account> AccountStore::find_account(UserId user) const {
+  auto account = find_record(user);
+  if (account && account->attributes.is_deleted()) {
+    account.reset();
+  }
+  return account;
 }
 
 std::optional<Account> AccountStore::find_account(std::string_view name) const {
@@ -142,7 +166,7 @@ std::optional<AccountSummary> AccountStore::find_summary(std::string_view name,
   if (const auto account = summary ? std::nullopt : find_account(user)) {
     summary = account->summarize_for(reader);
   }
-  return summary && summary->name == name ? summary : std::nullopt;
+  return summary && summary->name == name && !is_deleted(user) ? summary : std::nullopt;
 }
 
 std::optional<ListPage> AccountStore::find_page(UserId user, const ListRange& range) const {
@@ -163,7 +187,7 @@ std::optional<ListPage> AccountStore::find_page(UserId user, const ListRange& ra
     index->fill_summaries(user, page->entries);
   }
   for (auto& [listed, summary] : page->entries) {
-    if (const auto account = summary ? std::nullopt : find_account(listed)) {
+    if (const auto account = summary ? std::nullopt : find_record(listed)) {
       summary = account->summarize_for(user);
     }
   }
@@ -180,10 +204,59 @@ bool AccountStore::has_blocked(UserId user, UserId other_user) const {
 
 bool AccountStore::grants_access(UserId user, UserId other_user) const {
   if (const auto summary = contact_table_->find_summary(user, other_user)) {
-    return summary->grants_access;
+    return summary->grants_access && !is_contact_void(other_user, summary->checked_deletion_count);
   }
   const auto account = find_account(user);
-  return account && account->grants_access(other_user);
+  return account && account->grants_access(other_user) &&
+         !is_contact_void(other_user, account->attributes.checked_deletion_count());
+}
+
+std::string AccountStore::find_name(UserId user) const {
+  if (auto summary = contact_table_->find_summary(user, user)) {
+    return std::move(summary->name);
+  }
+  return find_record(user).value_or(Account()).name;
+}
+
+void AccountStore::record_deletion(UserId user) {
+  deletion_numbers_[user] = ++deletion_count_;
+  put_number(store_, encode_store_key(KeyPrefix::deletion, to_underlying(user)), deletion_count_);
+}
+
+bool AccountStore::is_contact_void(UserId contact, std::uint32_t checked_deletion_count) const {
+  if (checked_deletion_count >= deletion_count_) {
+    return false;
+  }
+  const auto match = deletion_numbers_.find(contact);
+  return match != deletion_numbers_.end() && match->second > checked_deletion_count;
+}
+
+bool AccountStore::has_void_contacts(UserId user) const {
+  if (deletion_count_ == 0) {
+    return false;
+  }
+  if (const auto has_match = contact_table_->find_has_contact(
+          user, std::bind_front(&AccountStore::is_contact_void, this))) {
+    return *has_match;
+  }
+  auto account = find_account(user).value_or(Account());
+  const std::size_t contact_count = account.contacts.size();
+  remove_void_contacts(account);
+  return account.contacts.size() < contact_count;
+}
+
+void AccountStore::remove_void_contacts(Account& account) const {
+  // It takes one byte of a page, which has no more room.
+  constexpr std::uint32_t purge_count_modulus = 128;
+  proto::AccountAttributes& attributes = account.attributes;
+  if (std::erase_if(account.contacts, [&](UserId contact) {
+        return is_contact_void(contact, attributes.checked_deletion_count());
+      }) > 0) {
+    ++account.list_version;
+    ++account.presence_key_version;
+    attributes.set_purge_count((attributes.purge_count() + 1) % purge_count_modulus);
+  }
+  attributes.set_checked_deletion_count(deletion_count_);
 }
 
 void AccountStore::put_account(UserId user, const Account& account) {

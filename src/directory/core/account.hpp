@@ -8,6 +8,8 @@
 #include <string>
 #include <vector>
 
+#include <absl/container/flat_hash_map.h>
+
 #include "base/ids.hpp"
 #include "directory/core/account_attributes.pb.h"
 #include "directory/core/storage.hpp"
@@ -29,6 +31,8 @@ struct AccountSummary {
   /// See AccountAttributes.
   std::uint32_t grant_key_version = 0;
   std::uint32_t grant_key_step = 0;
+  std::uint32_t checked_deletion_count = 0;
+  std::uint32_t purge_count = 0;
 
   bool operator==(const AccountSummary&) const = default;
 };
@@ -96,19 +100,34 @@ struct Account {
   bool has_blocked(UserId user) const { return std::ranges::binary_search(blocked, user); }
   bool grants_access(UserId user) const { return has_contact(user) && !has_blocked(user); }
   AccountSummary summarize_for(UserId reader) const {
-    return {
-        name,          list_version,   presence_key_version,           grants_access(reader),
-        presence_salt, version_offset, attributes.grant_key_version(), attributes.grant_key_step()};
+    return {name,
+            list_version,
+            presence_key_version,
+            grants_access(reader),
+            presence_salt,
+            version_offset,
+            attributes.grant_key_version(),
+            attributes.grant_key_step(),
+            attributes.checked_deletion_count(),
+            attributes.purge_count()};
   }
   /// Replaces the presence key with one from which no earlier key can be derived. `offset` is
   /// what replies add to the key's version.
   void advance_presence_key(std::uint32_t offset);
+  /// Keeps the devices that have presented a token from completing their sign-in.
+  void void_token_logins();
 };
 
 Bytes encode_account(const Account& account);
 
 class ContactTable;
 
+/// The accounts, and the records of deleted ones.
+///
+/// No index says who lists a user, so a deletion leaves its id in others' lists. Deletions are
+/// numbered instead, and each account stores their count when its contacts last all existed. A
+/// contact whose name has a later deletion is *void*: it has no access, and the owner's next read
+/// or change of the lists removes it. A block is never void, or a deletion would evade it.
 class AccountStore {
  public:
   explicit AccountStore(KeyValueStore& store, std::size_t contact_table_size_max = 0);
@@ -118,6 +137,8 @@ class AccountStore {
   /// the other functions, it may run during writes, if the store's scan_prefix may.
   bool load_contact_table(const std::stop_token& stop_token) const;
 
+  /// Unlike the next three, it also returns the record of a deleted account.
+  std::optional<Account> find_record(UserId user) const;
   std::optional<Account> find_account(UserId user) const;
   /// Returns nothing if another name has the same id.
   std::optional<Account> find_account(std::string_view name) const;
@@ -128,11 +149,25 @@ class AccountStore {
   bool has_blocked(UserId user, UserId other_user) const;
   /// Returns whether `user` lists `other_user` as a contact, and has not blocked it.
   bool grants_access(UserId user, UserId other_user) const;
+  /// Returns "" if `user` has no record.
+  std::string find_name(UserId user) const;
   void put_account(UserId user, const Account& account);
+
+  void record_deletion(UserId user);
+  bool is_deleted(UserId user) const { return was_deleted(user) && !find_account(user); }
+  bool was_deleted(UserId user) const { return is_contact_void(user, 0); }
+  bool is_contact_void(UserId contact, std::uint32_t checked_deletion_count) const;
+  bool has_void_contacts(UserId user) const;
+  /// Precedes every change of `account.contacts`. To clients, a removal is a list change that has
+  /// rotated the presence key.
+  void remove_void_contacts(Account& account) const;
 
  private:
   KeyValueStore& store_;
   std::unique_ptr<ContactTable> contact_table_;
+  /// The number of each name's latest deletion, from 1.
+  absl::flat_hash_map<UserId, std::uint32_t> deletion_numbers_;
+  std::uint32_t deletion_count_ = 0;
 };
 
 }  // namespace cedarline::directory

@@ -15,7 +15,8 @@ inline std::optional<crypto::CertificateClaims> release_certificate(
   if (row.owner_id != owner_id || !context.rosters.request_fence(now, row.user).is_finished) {
     return std::nullopt;
   }
-  return crypto::CertificateClaims{row.user, row.epoch, device_key};
+  return crypto::CertificateClaims{row.user, row.epoch, device_key,
+                                   context.state.get_accounts().was_deleted(row.user)};
 }
 
 }  // namespace cedarline::directory

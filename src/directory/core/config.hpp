@@ -7,6 +7,7 @@
 #include "base/policy.hpp"
 #include "base/time.hpp"
 #include "directory/core/history_fence.hpp"
+#include "directory/core/host_services.hpp"
 #include "directory/core/keys.hpp"
 #include "directory/core/roster.pb.h"
 
@@ -32,6 +33,7 @@ struct DirectoryConfig {
   std::uint64_t boot_clock_id = 0;
   /// Outlasts the restarts of a replica's DirectoryCore. If null, no history is ever verified.
   std::shared_ptr<HistoryFence> history_fence;
+  HostServices host;
   /// The last that RosterService::take_record has returned on this machine.
   std::optional<proto::RosterRecord> roster_record;
 };

@@ -19,7 +19,8 @@ proto::Access ContactQueries::evaluate_access(UserId other_user, const AccountSu
   proto::Access access;
   const std::uint32_t offset = std::max(offsets_.minimum, summary.version_offset);
   access.set_list_version(offset + summary.list_version);
-  if (other_user == user_ || (is_contact && summary.grants_access)) {
+  if (other_user == user_ || (is_contact && summary.grants_access &&
+                              !accounts_.is_contact_void(user_, summary.checked_deletion_count))) {
     const std::uint32_t current_version = offset + summary.presence_key_version;
     // Versions before the latest grant may be from before the reader's access.
     const std::uint32_t grant_version = summary.grant_key_version;
@@ -46,6 +47,7 @@ std::optional<proto::Response> ContactQueries::get_page(const proto::PageRequest
   }
   proto::Response response = create_response();
   *response.mutable_own_access() = evaluate_access(user_, page->owner, false);
+  response.mutable_own_access()->set_purge_count(page->owner.purge_count);
   response.set_contact_count(page->contact_count);
   response.set_blocked_count(page->blocked_count);
   for (auto& [other_user, summary] : page->entries) {
@@ -56,7 +58,9 @@ std::optional<proto::Response> ContactQueries::get_page(const proto::PageRequest
       response.add_blocked_names(std::move(summary->name));
     } else {
       proto::Access& access = *response.add_contacts();
-      access = evaluate_access(other_user, *summary, true);
+      access = evaluate_access(
+          other_user, *summary,
+          !accounts_.is_contact_void(other_user, page->owner.checked_deletion_count));
       access.set_user_name(std::move(summary->name));
     }
   }
@@ -72,8 +76,11 @@ std::optional<proto::Response> ContactQueries::get_access(UserId contact,
   proto::Response response = create_response();
   proto::Access& access = *response.add_contacts();
   if (const auto other_account = accounts_.find_account(contact)) {
-    access = evaluate_access(contact, other_account->summarize_for(user_),
-                             account->has_contact(contact), key_version);
+    access = evaluate_access(
+        contact, other_account->summarize_for(user_),
+        account->has_contact(contact) &&
+            !accounts_.is_contact_void(contact, account->attributes.checked_deletion_count()),
+        key_version);
   }
   return response;
 }
@@ -110,7 +117,10 @@ std::optional<proto::Response> ContactQueries::get_change_results(
       access.set_error_code(to_underlying(other_account && is_full ? ErrorCode::limit_exceeded
                                                                    : ErrorCode::unknown_user));
     } else if (other_account) {
-      access = evaluate_access(target, *other_account, account.has_contact(target));
+      access = evaluate_access(
+          target, *other_account,
+          account.has_contact(target) &&
+              !accounts_.is_contact_void(target, account.attributes.checked_deletion_count()));
     }
   }
   return response;

@@ -25,6 +25,8 @@ struct [[gnu::packed]] RecordHeader {
   std::uint16_t contact_count;
   std::uint16_t blocked_count;
   std::uint32_t grant_key_version;
+  std::uint32_t checked_deletion_count;
+  std::uint8_t purge_count;
   std::uint8_t grant_key_step;
   std::uint8_t name_size;
 
@@ -70,8 +72,11 @@ class RecordView {
             .presence_salt = header_.presence_salt,
             .version_offset = header_.version_offset,
             .grant_key_version = header_.grant_key_version,
-            .grant_key_step = header_.grant_key_step};
+            .grant_key_step = header_.grant_key_step,
+            .checked_deletion_count = header_.checked_deletion_count,
+            .purge_count = header_.purge_count};
   }
+  std::uint32_t get_checked_deletion_count() const { return header_.checked_deletion_count; }
 
  private:
   const Word* words_;
@@ -107,6 +112,8 @@ ContactTable::Record ContactTable::encode_record(const Account& account) {
       .contact_count = static_cast<std::uint16_t>(account.contacts.size()),
       .blocked_count = static_cast<std::uint16_t>(account.blocked.size()),
       .grant_key_version = account.attributes.grant_key_version(),
+      .checked_deletion_count = account.attributes.checked_deletion_count(),
+      .purge_count = static_cast<std::uint8_t>(account.attributes.purge_count()),
       .grant_key_step = static_cast<std::uint8_t>(account.attributes.grant_key_step()),
       .name_size = static_cast<std::uint8_t>(account.name.size())};
   Record record(new Word[header.count_words()]);
@@ -191,6 +198,19 @@ std::optional<bool> ContactTable::find_is_blocked(UserId user, UserId other_user
   const auto blocked = RecordView(record).get_blocked();
   return !blocked.empty() &&
          contains_row(blocked, other_user, find_row_index(other_user).value_or(no_row));
+}
+
+std::optional<bool> ContactTable::find_has_contact(
+    UserId user, const std::function<bool(UserId, std::uint32_t)>& matches) const {
+  const std::shared_lock lock(mutex_);
+  const Word* record = find_record(user);
+  if (record == nullptr) {
+    return std::nullopt;
+  }
+  const RecordView owner(record);
+  return std::ranges::any_of(owner.get_contacts(), [&](RowIndex index) {
+    return matches(get_row(index).user, owner.get_checked_deletion_count());
+  });
 }
 
 }  // namespace cedarline::directory

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <atomic>
+#include <functional>
 #include <memory>
 #include <shared_mutex>
 #include <vector>
@@ -29,6 +30,9 @@ class ContactTable {
   std::optional<AccountSummary> find_summary(UserId user, UserId reader) const;
   std::optional<ListPage> find_page(UserId user, const ListRange& range) const;
   std::optional<bool> find_is_blocked(UserId user, UserId other_user) const;
+  /// `matches` takes a contact and the owner's checked_deletion_count.
+  std::optional<bool> find_has_contact(
+      UserId user, const std::function<bool(UserId, std::uint32_t)>& matches) const;
 
   bool is_full() const { return is_full_; }
 

@@ -22,6 +22,7 @@ struct DirectoryCore {
         network_id(derive_network_id(suite, config.keys.root_secret)),
         history_fence(config.history_fence ? config.history_fence
                                            : std::make_shared<HistoryFence>(suite)),
+        host(config.host),
         state(now, store, config.replica_index, config.replica_count, config.contact_table_size_max,
               {config.boot_clock_id, proposer_id}),
         authority(suite, config.keys),
@@ -84,6 +85,7 @@ struct DirectoryCore {
   const crypto::Key root_secret;
   const std::uint64_t network_id;
   const std::shared_ptr<HistoryFence> history_fence;
+  const HostServices host;
   ReplicatedState state;
   Authority authority;
   Admission admission;

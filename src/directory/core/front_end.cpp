@@ -37,7 +37,8 @@ FrontEnd::FrontEnd(DirectoryCore& core, std::uint32_t index, const Policy& polic
       sender_(transport, core.suite, random, statistics_),
       sign_in_service_(create_service_context(index, random), core.guess_limiter),
       session_service_(create_service_context(index, random), core.session_limiters,
-                       core.telemetry) {}
+                       core.telemetry),
+      admin_service_(create_service_context(index, random)) {}
 
 ServiceContext FrontEnd::create_service_context(std::uint32_t index, Random& random) {
   return {.front_end_index = index,
@@ -51,7 +52,8 @@ ServiceContext FrontEnd::create_service_context(std::uint32_t index, Random& ran
           .sender = sender_,
           .secure_random = random,
           .sampling_random = sampling_random_,
-          .statistics = statistics_};
+          .statistics = statistics_,
+          .host = core_.host};
 }
 
 void FrontEnd::handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram) {
@@ -126,8 +128,24 @@ void FrontEnd::dispatch_datagram(TimePoint now, const Endpoint& source, ByteView
     case DatagramType::session_request:
       handle_session_request(now, input);
       break;
+    case DatagramType::admin_request:
+      handle_admin_request(now, input);
+      break;
     default:
       handle_probe_request(now, input);
+  }
+}
+
+void FrontEnd::handle_admin_request(TimePoint now, Input& input) {
+  const AdminKey* key = admin_service_.find_admin_key(input.envelope);
+  if (key == nullptr) {
+    ++statistics_.drops.unauthenticated;
+    sender_.send_rejection(input.requester, DatagramType::unknown_admin_key, 0);
+  } else if (const auto plaintext = authenticate_request(input);
+             plaintext && !admin_service_.handle_request(
+                              now, input.requester, *key,
+                              std::get<ExchangeId>(input.envelope.key_id), *plaintext)) {
+    ++statistics_.drops.unauthenticated;
   }
 }
 
@@ -184,6 +202,9 @@ void FrontEnd::handle_resume_request(TimePoint now, Input& input) {
   }
   if (request->counter >= process_counter_max) {
     sender_.send_failure(input.requester, {ErrorCode::not_signed_in});
+    return;
+  }
+  if (sign_in_service_.refuse_outdated_version(input.requester, request->application_version)) {
     return;
   }
   const SignInCommand command =
@@ -325,6 +346,9 @@ void FrontEnd::answer_requests(TimePoint now, PendingRequests requests) {
   // A prompt challenge lets the second step of its sign-in join the next entry.
   for (const PendingAccountRequest& pending : requests.account_requests) {
     sign_in_service_.answer_account_request(now, pending);
+  }
+  for (const PendingAnswer& answer : requests.answers) {
+    answer(now);
   }
   sign_in_service_.answer_sign_ins(now, std::move(requests.sign_ins));
 }

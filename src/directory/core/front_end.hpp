@@ -3,6 +3,7 @@
 #include <deque>
 #include <utility>
 
+#include "directory/core/admin_service.hpp"
 #include "directory/core/directory_core.hpp"
 #include "directory/core/exchange_cache.hpp"
 #include "directory/core/session_service.hpp"
@@ -54,6 +55,7 @@ class FrontEnd final : public Node {
   void handle_unparsed_datagram(const Endpoint& source, ByteView datagram);
   void handle_password_request(TimePoint now, Input& input);
   void handle_resume_request(TimePoint now, Input& input);
+  void handle_admin_request(TimePoint now, Input& input);
   void handle_probe_request(TimePoint now, const Input& input);
   void handle_session_request(TimePoint now, Input& input);
 
@@ -77,6 +79,7 @@ class FrontEnd final : public Node {
   ReplySender sender_;
   SignInService sign_in_service_;
   SessionService session_service_;
+  AdminService admin_service_;
   /// Only without Policy::booked_retries.
   std::deque<QueuedDatagram> arrival_queue_;
   QueueSample socket_queue_{.delay = 0s};

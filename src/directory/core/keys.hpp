@@ -1,5 +1,6 @@
 #pragma once
 
+#include <string>
 #include <vector>
 
 #include "crypto/suite.hpp"
@@ -18,6 +19,13 @@ struct KeyGeneration {
   crypto::SigningKeyPair ticket_keys;
 };
 
+/// It may sign the commands of `cedarline admin`.
+struct AdminKey {
+  /// For the audit log.
+  std::string name;
+  crypto::PublicKey public_key{};
+};
+
 /// The secret keys that all replicas share, and the configuration that publishes them.
 struct DirectoryKeys {
   /// Stored identifiers derive from it, so no rotation replaces it.
@@ -33,6 +41,8 @@ struct DirectoryKeys {
   /// damaged.
   crypto::PublicKey signing_key{};
   Bytes signed_history;
+  /// From replica.toml.
+  std::vector<AdminKey> admin_keys;
 };
 
 /// Public, and never 0, which stands for no id.

@@ -12,6 +12,7 @@ std::optional<proto::Command> parse_protobuf_command(ByteView bytes) {
   auto command = wire::parse_message<proto::Command>(bytes);
   if (!command || command->operation_case() == proto::Command::OPERATION_NOT_SET ||
       command->create_account().user_name().size() > user_name_size_max ||
+      command->use_token().user_name().size() > user_name_size_max ||
       command->update_profile().size() > display_name_size_max) {
     command.reset();
   }

@@ -28,6 +28,8 @@ class LoginTimes {
     store_.put_value(encode_key(user), value.get_view());
   }
 
+  void erase_date(UserId user) { store_.erase_value(encode_key(user)); }
+
   std::optional<LogDate> find_date(UserId user) const {
     const auto login = find_login(user);
     return login ? std::optional(login->date) : std::nullopt;

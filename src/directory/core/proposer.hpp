@@ -59,15 +59,20 @@ struct PendingSessionRequest {
   std::uint64_t restored_owner_id = 0;
 };
 
+/// Answers its request itself, on the thread of the front end that proposed it.
+using PendingAnswer = std::function<void(TimePoint now)>;
+
 /// The requests that are answered when one log entry has been applied.
 struct PendingRequests {
   std::vector<PendingSessionRequest> session_requests;
   std::vector<PendingSignIn> sign_ins;
   std::vector<PendingAccountRequest> account_requests;
+  std::vector<PendingAnswer> answers;
 
   void add_request(PendingSessionRequest pending) {
     session_requests.push_back(std::move(pending));
   }
+  void add_request(PendingAnswer pending) { answers.push_back(std::move(pending)); }
   void add_request(PendingSignIn pending) { sign_ins.push_back(std::move(pending)); }
   void add_request(PendingAccountRequest pending) {
     account_requests.push_back(std::move(pending));

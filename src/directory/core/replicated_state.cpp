@@ -283,6 +283,16 @@ void ReplicatedState::apply_command(TimePoint now, const proto::Command& command
     apply_account_creation(user, command.create_account());
     return;
   }
+  if (command.has_administer()) {
+    administration_.apply_command(command.administer());
+    return;
+  }
+  if (command.has_use_token()) {
+    if (lifecycle_.apply_token_use(user, command.use_token())) {
+      end_lost_session(user);
+    }
+    return;
+  }
   if (command.has_migrate_verifier()) {
     apply_verifier_migration(user, command.migrate_verifier());
     return;
@@ -312,7 +322,26 @@ void ReplicatedState::apply_command(TimePoint now, const proto::Command& command
       }
       break;
     case proto::Command::kReportRole:
-      pool_.add_report(user, command.report_role());
+      if (const Address address = wire::to_address(command.report_role().address());
+          get_settings().is_banned(user, address)) {
+        pool_.remove_banned_member(user, address);
+      } else {
+        pool_.add_report(user, command.report_role());
+      }
+      break;
+    case proto::Command::kDeleteAccount:
+      if (command.sequence() > row.write_sequence) {
+        row.write_sequence = command.sequence();
+        sessions_.put_row(row);
+        lifecycle_.apply_deletion(user, row.session_id, command.delete_account());
+      }
+      return;
+    case proto::Command::kPurgeContacts:
+      if (auto account = accounts_.find_account(user)) {
+        accounts_.remove_void_contacts(*account);
+        row.list_version = account->list_version;
+        accounts_.put_account(user, *account);
+      }
       break;
     case proto::Command::kStorePresence:
       apply_chosen_presence(row, command);
@@ -358,22 +387,52 @@ void ReplicatedState::apply_command(TimePoint now, const proto::Command& command
 }
 
 void ReplicatedState::apply_account_creation(UserId user, const proto::AccountCreation& creation) {
-  if (!accounts_.find_account(user)) {
-    accounts_.put_account(user,
-                          {.name = creation.user_name(),
-                           .password_verifier = read_field<PasswordVerifier>(creation.verifier()),
-                           .password_salt = creation.password_salt(),
-                           .creation_id = creation.creation_id()});
-    if (const SessionRow* stored = sessions_.find_row(user);
-        stored != nullptr && creation.ends_session()) {
-      SessionRow row = *stored;
-      end_session(row);
-      row.chosen_presence = 0;
-      // Voids the challenges of the lost account.
-      ++row.generation;
-      sessions_.put_row(row);
-    }
+  if (!get_settings().get_values().requires_sign_up_token() &&
+      lifecycle_.try_create_account(user, creation) && creation.ends_session()) {
+    end_lost_session(user);
   }
+}
+
+void ReplicatedState::end_lost_session(UserId user) {
+  if (const SessionRow* stored = sessions_.find_row(user)) {
+    SessionRow row = *stored;
+    end_session(row);
+    row.chosen_presence = 0;
+    // Voids the challenges of the lost account.
+    ++row.generation;
+    sessions_.put_row(row);
+  }
+}
+
+std::uint32_t ReplicatedState::revoke_login(UserId user, const Account& account) {
+  const SessionRow* stored = sessions_.find_row(user);
+  const SessionRow replaced = stored != nullptr ? *stored : SessionRow{.user = user};
+  SessionRow row = replaced;
+  // The first rise stands for a login, so that every party takes the session for a replaced one.
+  if (row.epoch < UINT32_MAX - 1) {
+    raise_login_epoch(row);
+  }
+  if (row.epoch < UINT32_MAX) {
+    revoke_session(row);
+  }
+  row.generation = std::max(row.generation, epoch_floor_) + 1;
+  row.previous_counter = row.resume_counter % (1U << previous_counter_bit_count);
+  row.starts_login = 1;
+  row.resume_counter = 0;
+  row.previous_write_sequence = static_cast<std::uint8_t>(std::exchange(row.write_sequence, 0));
+  row.list_version = account.list_version;
+  row.chosen_presence = account.attributes.chosen_presence();
+  row.has_blocked_users = account.blocked.empty() ? 0 : 1;
+  if (account.attributes.is_deleted()) {
+    login_times_.erase_date(user);
+  }
+  if (replaced.session_id != 0) {
+    takeovers_.record_takeover(sessions_, replaced, row, std::nullopt, /*has_certificate=*/true);
+  } else if (stored != nullptr && pool_.get_supernode_count() > 0) {
+    takeovers_.record_login_after_sign_out(row);
+  }
+  sessions_.put_row(row);
+  return row.epoch;
 }
 
 void ReplicatedState::apply_verifier_migration(UserId user, const proto::VerifierChange& change) {
@@ -443,6 +502,9 @@ void ReplicatedState::apply_write(SessionRow& row, const proto::Command& command
   row.write_sequence = command.sequence();
   Account& account = *stored;
   const std::uint32_t old_list_version = account.list_version;
+  if (command.has_change_lists() && !command.change_lists().changes().empty()) {
+    accounts_.remove_void_contacts(account);
+  }
   bool is_changed = false;
   bool has_grant = false;
   for (const proto::ListChange& change : command.change_lists().changes()) {
@@ -463,6 +525,7 @@ void ReplicatedState::apply_write(SessionRow& row, const proto::Command& command
   }
   if (try_replace_verifier(account, command.change_verifier())) {
     row.owner_id = command.change_verifier().owner_id();
+    account.void_token_logins();
     // Voids the challenges that were issued for the old password.
     ++row.generation;
     is_changed = true;

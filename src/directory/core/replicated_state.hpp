@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "directory/core/account.hpp"
+#include "directory/core/administration.hpp"
 #include "directory/core/epoch_floor.hpp"
 #include "directory/core/lease_timers.hpp"
 #include "directory/core/log_clock.hpp"
@@ -55,6 +56,8 @@ class ReplicatedState {
   const LoginTimes& get_login_times() const { return login_times_; }
   /// The thread of apply_entry needs no lock for it.
   const SuspensionState& get_suspension() const { return suspension_; }
+  const Administration& get_administration() const { return administration_; }
+  const NetworkSettings& get_settings() const { return administration_.get_settings(); }
   Revision get_revision() const { return revision_; }
   const RosterTable& get_rosters() const { return rosters_; }
   const LeaseTimers& get_lease_timers() const { return lease_timers_; }
@@ -94,6 +97,10 @@ class ReplicatedState {
   void apply_command(TimePoint now, const proto::Command& command);
   void apply_roster_command(const proto::RosterCommand& command);
   void apply_account_creation(UserId user, const proto::AccountCreation& creation);
+  /// A session of a new account's id is one of an account that was lost.
+  void end_lost_session(UserId user);
+  /// An AccountLifecycle::LoginRevoker.
+  std::uint32_t revoke_login(UserId user, const Account& account);
   void apply_verifier_migration(UserId user, const proto::VerifierChange& change);
   void apply_owner_change(UserId user, const proto::OwnerChange& change);
   void apply_chosen_presence(SessionRow& row, const proto::Command& command);
@@ -118,6 +125,9 @@ class ReplicatedState {
   TakeoverTable takeovers_;
   const std::uint32_t epoch_floor_;
   const VersionOffsets version_offsets_;
+  AccountLifecycle lifecycle_{accounts_, version_offsets_,
+                              std::bind_front(&ReplicatedState::revoke_login, this)};
+  Administration administration_{store_, lifecycle_, pool_};
   RosterTable rosters_;
   LeaseTimers lease_timers_;
   RosterEvents roster_events_;

@@ -15,10 +15,11 @@ wire::Writer start_answer(const Requester& requester) {
 
 }  // namespace
 
-void ReplySender::send_response(const Requester& requester, const proto::Response& response) {
+void ReplySender::send_message(const Requester& requester,
+                               const google::protobuf::MessageLite& message) {
   wire::Writer plaintext;
   write_reply_status(plaintext, std::nullopt);
-  wire::write_message(plaintext, response);
+  wire::write_message(plaintext, message);
   send_reply(requester, plaintext.get_view());
 }
 

@@ -33,7 +33,10 @@ class ReplySender {
               DirectoryStatistics& statistics)
       : transport_(transport), suite_(suite), nonces_(random()), statistics_(statistics) {}
 
-  void send_response(const Requester& requester, const proto::Response& response);
+  void send_response(const Requester& requester, const proto::Response& response) {
+    send_message(requester, response);
+  }
+  void send_message(const Requester& requester, const google::protobuf::MessageLite& message);
   void send_grant(const Requester& requester, const SignInGrant& grant);
   void send_failure(const Requester& requester, const Failure& failure);
 

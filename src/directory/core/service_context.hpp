@@ -22,6 +22,7 @@ struct ServiceContext {
   /// Cheaper than `secure_random`, for samples.
   Random& sampling_random;
   DirectoryStatistics& statistics;
+  const HostServices& host;
 
   template <typename Command, typename Pending>
   void propose_command(TimePoint now, const Command& command, Pending pending) const {

@@ -1,7 +1,9 @@
 #include "directory/core/session_service.hpp"
 
+#include "base/epoch.hpp"
 #include "crypto/user_name.hpp"
 #include "directory/core/contact_queries.hpp"
+#include "directory/core/revocation.hpp"
 
 namespace cedarline::directory {
 namespace {
@@ -35,6 +37,11 @@ bool is_write_unapplied(const SessionRow& row, const Request& request) {
 
 bool is_first_page(const proto::PageRequest& page) {
   return page.offset() == 0 && !page.is_block_list();
+}
+
+PasswordVerifier derive_deletion_verifier(const crypto::Suite& suite, const Request& request) {
+  return derive_password_verifier(
+      suite, *wire::parse_fixed_field<PasswordProof>(request.delete_account()));
 }
 
 void describe_last_loss(const VersionOffsets& offsets, proto::Response& response) {
@@ -122,7 +129,7 @@ bool SessionService::try_admit_write(TimePoint now, PendingSessionRequest& pendi
       !try_charge_write(now, pending, to_underlying(pending.session.user))) {
     return false;
   }
-  if (pending.request.has_change_password()) {
+  if (pending.request.has_change_password() || pending.request.has_delete_account()) {
     pending.guess_status = charge_guess(now, pending);
   }
   ++context_.statistics.write_count;
@@ -165,8 +172,10 @@ GuessStatus SessionService::charge_guess(TimePoint now, const PendingSessionRequ
   const proto::PasswordChange& change = pending.request.change_password();
   const std::uint64_t guess_id = context_.authority.compute_guess_id(
       pending.session.id, pending.request.sequence(),
-      *wire::parse_fixed_field<PasswordProof>(change.old_proof()),
-      *wire::parse_fixed_field<PasswordProof>(change.new_proof()));
+      *wire::parse_fixed_field<PasswordProof>(pending.request.has_delete_account()
+                                                  ? pending.request.delete_account()
+                                                  : change.old_proof()),
+      wire::parse_fixed_field<PasswordProof>(change.new_proof()).value_or(PasswordProof{}));
   if (limiters_.charged_guesses.is_exhausted(now, guess_id)) {
     return GuessStatus::copy;
   }
@@ -210,6 +219,14 @@ proto::Command SessionService::build_command(TimePoint now,
       *command.mutable_change_verifier() = pending.guess_status == GuessStatus::refused
                                                ? proto::VerifierChange()
                                                : build_verifier_change(request.change_password());
+      break;
+    case Request::kDeleteAccount:
+      command.mutable_delete_account()->set_unix_time(context_.host.read_unix_time());
+      // Without a verifier, it only uses up the sequence number.
+      if (pending.guess_status != GuessStatus::refused) {
+        *command.mutable_delete_account()->mutable_verifier() =
+            as_string_view(derive_deletion_verifier(context_.suite, request));
+      }
       break;
     case Request::kGetPage:
       // Every copy has the same effect, once for each floor, and the owner reads under each floor.
@@ -306,10 +323,56 @@ proto::VerifierChange SessionService::build_verifier_change(
   return verifier_change;
 }
 
+bool SessionService::try_answer_deletion(TimePoint now, const PendingSessionRequest& pending) {
+  const UserId user = pending.session.user;
+  const auto record = pending.request.has_delete_account()
+                          ? context_.state.get_accounts().find_record(user)
+                          : std::nullopt;
+  if (!record || record->attributes.deleting_session_id() != pending.session.id) {
+    return false;
+  }
+  // Until then the session may ring. The client retransmits.
+  if (is_revocation_complete(now, context_, user)) {
+    proto::Response response;
+    response.set_epoch(
+        to_underlying(make_epoch(get_login_epoch(Epoch{pending.request.epoch()}) + 1)));
+    context_.sender.send_response(pending.requester, response);
+  }
+  return true;
+}
+
+Failure SessionService::explain_refused_deletion(const PendingSessionRequest& pending) const {
+  const auto account = context_.state.get_accounts().find_account(pending.session.user);
+  // With the right password, it was another copy that a replica refused.
+  if (pending.guess_status == GuessStatus::refused ||
+      (account &&
+       crypto::are_secrets_equal(account->password_verifier,
+                                 derive_deletion_verifier(context_.suite, pending.request)))) {
+    return {ErrorCode::rate_limited, limiters_.old_passwords.get_refill_interval()};
+  }
+  return {ErrorCode::wrong_password};
+}
+
+bool SessionService::try_propose_purge(TimePoint now, const PendingSessionRequest& pending) {
+  if (!pending.request.has_get_page() || !is_first_page(pending.request.get_page()) ||
+      !context_.state.get_accounts().has_void_contacts(pending.session.user)) {
+    return false;
+  }
+  proto::Command command;
+  command.set_user(to_underlying(pending.session.user));
+  command.set_session_id(pending.session.id);
+  command.mutable_purge_contacts();
+  context_.propose_command(now, command, pending);
+  return true;
+}
+
 void SessionService::answer_request(TimePoint now, const PendingSessionRequest& pending) {
   const Request& request = pending.request;
   const auto lock = context_.state.lock_for_reading();
   const SessionRow* row = context_.state.get_sessions().find_row(pending.session.user);
+  if (try_answer_deletion(now, pending)) {
+    return;
+  }
   if (request.has_sign_out()) {
     context_.sender.send_response(pending.requester, {});
   } else if (pending.restored_owner_id != 0) {
@@ -323,8 +386,8 @@ void SessionService::answer_request(TimePoint now, const PendingSessionRequest& 
         {.code = ErrorCode::superseded,
          .is_outcome_unknown = is_write(request) && !is_write_unapplied(*row, request),
          .login_tag = row->get_login_tag()});
-  } else if (pending.is_write_withheld) {
-    // This replica had not yet applied the sign-in. The client retransmits.
+  } else if (pending.is_write_withheld || try_propose_purge(now, pending)) {
+    // After the first, this replica had not yet applied the sign-in, and the client retransmits.
   } else if (is_write(request) && row->write_sequence != request.sequence()) {
     // The log uses up the number of every write that has an account.
     context_.sender.send_failure(
@@ -387,6 +450,8 @@ SessionService::Outcome SessionService::evaluate_request(TimePoint now,
       return find_location(row.user, UserId{request.get_location()}).map(add_log_time);
     case Request::kChangePassword:
       return evaluate_password_change(now, pending, row);
+    case Request::kDeleteAccount:
+      return tl::unexpected(explain_refused_deletion(pending));
     case Request::kValidateSession:
       if (request.needs_notices()) {
         for (const Bytes& notice : context_.notifier.take_offered_notices()) {
@@ -501,6 +566,9 @@ bool SessionService::has_blocked(const SessionRow& callee, UserId caller) const 
 SessionService::Outcome SessionService::find_location(UserId caller, UserId user) const {
   ++context_.statistics.location_hint_count;
   proto::Response response;
+  if (context_.state.get_accounts().is_deleted(user)) {
+    return tl::unexpected(Failure{ErrorCode::unknown_user});
+  }
   if (const SessionRow* row = context_.state.get_sessions().find_row(user)) {
     if (has_blocked(*row, caller)) {
       response.set_verdict(proto::CALLER_BLOCKED);

@@ -44,6 +44,12 @@ class SessionService {
   void answer_restored_request(TimePoint now, const PendingSessionRequest& pending,
                                const SessionRow& row);
   void send_outcome(const PendingSessionRequest& pending, const Outcome& outcome) const;
+  /// Returns false unless the request is a deletion that its session has achieved.
+  bool try_answer_deletion(TimePoint now, const PendingSessionRequest& pending);
+  Failure explain_refused_deletion(const PendingSessionRequest& pending) const;
+  /// Has the log remove the requester's deleted contacts, if there are any, before the answer.
+  bool try_propose_purge(TimePoint now, const PendingSessionRequest& pending);
+
   /// `row` is the requester's, whose session is current.
   Outcome evaluate_request(TimePoint now, const PendingSessionRequest& pending,
                            const SessionRow& row);

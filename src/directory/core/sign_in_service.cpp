@@ -107,6 +107,17 @@ void SignInService::propose_sign_in(TimePoint now, const Requester& requester,
                                               .supernodes = std::move(supernodes)});
 }
 
+bool SignInService::refuse_outdated_version(const Requester& requester,
+                                            std::uint64_t application_version) {
+  if (context_.state.get_settings().accepts_version(ApplicationVersion{application_version})) {
+    return false;
+  }
+  // The client keeps retrying, because the operator may lower the minimum again.
+  context_.sender.send_failure(
+      requester, {ErrorCode::upgrade_required, context_.sampling_random.draw_duration(1min, 5min)});
+  return true;
+}
+
 bool SignInService::handle_password_request(TimePoint now, const Requester& requester,
                                             const ExchangeId& exchange, std::uint64_t device_id,
                                             ByteView plaintext) {
@@ -115,6 +126,12 @@ bool SignInService::handle_password_request(TimePoint now, const Requester& requ
     return false;
   }
   const UserId user = crypto::derive_user_id(request->user_name());
+  if (!request->has_renew() && refuse_outdated_version(requester, request->application_version())) {
+    return true;
+  }
+  if (request->has_use_token()) {
+    return token_service_.handle_request(now, requester, device_id, *request);
+  }
   if (request->has_sign_in()) {
     return handle_password_sign_in(now, requester, {user, device_id}, request->sign_in());
   }
@@ -149,13 +166,14 @@ bool SignInService::handle_password_request(TimePoint now, const Requester& requ
   return true;
 }
 
-bool SignInService::has_verifier(UserId user, const PasswordVerifier& verifier,
+bool SignInService::has_verifier(const CredentialId& device, const PasswordVerifier& verifier,
                                  const std::optional<proto::Command>& migration) const {
   const auto lock = context_.state.lock_for_reading();
-  const auto account = context_.state.get_accounts().find_account(user);
+  const auto account = context_.state.get_accounts().find_account(device.user);
   // An earlier copy of the request may have migrated it.
   return account &&
-         (crypto::are_secrets_equal(account->password_verifier, verifier) ||
+         (crypto::are_secrets_equal(
+              select_verifier(*account, device.id, context_.host.read_unix_time()), verifier) ||
           (migration &&
            crypto::are_secrets_equal(account->password_verifier,
                                      as_byte_view(migration->migrate_verifier().new_verifier()))));
@@ -203,7 +221,7 @@ bool SignInService::handle_password_sign_in(TimePoint now, const Requester& requ
   const auto migration = build_migration(context_.suite, device.user, verifier, request);
   // A leaked key file can forge the tag, and its device would outlast a rotation. Otherwise the
   // password has changed or this replica is behind.
-  if (!has_verifier(device.user, verifier, migration)) {
+  if (!has_verifier(device, verifier, migration)) {
     context_.sender.send_failure(requester, {ErrorCode::challenge_expired});
     return true;
   }
@@ -237,12 +255,17 @@ void SignInService::answer_account_request(TimePoint now, const PendingAccountRe
     if (account && account->creation_id == pending.device_id) {
       context_.sender.send_response(pending.requester, {});
     } else {
-      context_.sender.send_failure(pending.requester, {ErrorCode::account_exists});
+      const bool needs_token =
+          !account && context_.state.get_settings().get_values().requires_sign_up_token();
+      context_.sender.send_failure(
+          pending.requester, {needs_token ? ErrorCode::token_required : ErrorCode::account_exists});
     }
     return;
   }
-  if (!account) {
-    context_.sender.send_failure(pending.requester, {ErrorCode::unknown_user});
+  // A suspension voids the earlier challenges, so no sign-in commits during it.
+  if (!account || account->attributes.is_suspended()) {
+    context_.sender.send_failure(
+        pending.requester, {account ? ErrorCode::account_suspended : ErrorCode::unknown_user});
     return;
   }
   answer_challenge_request(now, pending, *account);
@@ -275,7 +298,8 @@ void SignInService::answer_challenge_request(TimePoint now, const PendingAccount
   const std::uint32_t epoch_floor = context_.state.get_epoch_floor();
   const ChallengeTag tag = context_.authority.derive_challenge_tag(
       *pending.requester.generation, device, epoch_floor, generation, *date,
-      account.password_verifier, !account.blocked.empty());
+      select_verifier(account, device.id, context_.host.read_unix_time()),
+      !account.blocked.empty());
   const AdmissionToken token = context_.admission.issue_continuation_token(now, device.id);
   proto::Response response;
   response.mutable_challenge()->set_generation(generation);

@@ -5,6 +5,7 @@
 
 #include "directory/core/rate_limits.hpp"
 #include "directory/core/service_context.hpp"
+#include "directory/core/token_service.hpp"
 
 namespace cedarline::directory {
 
@@ -18,6 +19,9 @@ class SignInService {
   SignInCommand prepare_resume(const CredentialId& device, const ResumeRequest& request) const;
   void propose_resume(TimePoint now, const Requester& requester, const SignInCommand& command,
                       const ResumeRequest& request);
+
+  /// Answers the request, and returns true, if the operator has set a higher minimum.
+  bool refuse_outdated_version(const Requester& requester, std::uint64_t application_version);
 
   /// Returns false if the request is malformed.
   bool handle_password_request(TimePoint now, const Requester& requester,
@@ -50,8 +54,9 @@ class SignInService {
   std::vector<GrantedSignIn> select_granted(TimePoint now, std::vector<PendingSignIn>& sign_ins);
   /// All of `granted` have one key generation.
   void send_grants(std::span<const GrantedSignIn> granted);
-  /// Returns whether the user's account at this replica has `verifier`, or that of `migration`.
-  bool has_verifier(UserId user, const PasswordVerifier& verifier,
+  /// Returns whether the account at this replica has `verifier` for the device, or that of
+  /// `migration`.
+  bool has_verifier(const CredentialId& device, const PasswordVerifier& verifier,
                     const std::optional<proto::Command>& migration) const;
   bool handle_password_sign_in(TimePoint now, const Requester& requester,
                                const CredentialId& device, const proto::PasswordSignIn& request);
@@ -60,6 +65,7 @@ class SignInService {
 
   ServiceContext context_;
   GuessLimiter& guess_limiter_;
+  TokenService token_service_{context_};
   std::multimap<TimePoint, PendingSignIn> deferred_sign_ins_;
 };
 

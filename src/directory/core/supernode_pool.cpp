@@ -47,6 +47,7 @@ void SupernodePool::add_report(UserId user, const proto::PoolMember& report) {
       .free_slot_count = saturate_count(report.report().free_slot_count(), free_slot_count_max),
       .role = static_cast<Role>(report.report().role())};
   remove_supernode(user);
+  ban_times_.erase(member.address.to_integer());
   evaluate_evidence(member, report.report());
   if (const auto key = wire::parse_fixed_field<crypto::PublicKey>(report.report().witness_key())) {
     witness_candidates_.add_candidate({.user = user,
@@ -82,6 +83,28 @@ void SupernodePool::add_report(UserId user, const proto::PoolMember& report) {
     partners_.push_back(member);
     if (partners_.size() > partner_count_max) {
       partners_.pop_front();
+    }
+  }
+}
+
+void SupernodePool::remove_banned_member(UserId user, const Address& address) {
+  remove_supernode(user);
+  candidate_report_times_.erase(user);
+  std::erase_if(partners_, [&](const Member& partner) { return partner.user == user; });
+  witness_candidates_.remove_candidate(user);
+  ban_times_[address.to_integer()] = time_;
+}
+
+void SupernodePool::remove_banned_members(
+    const std::function<bool(UserId, const Address&)>& is_banned) {
+  std::vector<Member> members = supernodes_;
+  members.insert(members.end(), partners_.begin(), partners_.end());
+  for (const WitnessCandidate& candidate : witness_candidates_.get_candidates()) {
+    members.push_back({.user = candidate.user, .address = candidate.address});
+  }
+  for (const Member& member : members) {
+    if (is_banned(member.user, member.address)) {
+      remove_banned_member(member.user, member.address);
     }
   }
 }
@@ -143,6 +166,9 @@ std::optional<Address> SupernodePool::select_audit_target(UserId auditor,
 bool SupernodePool::is_complete() const { return time_ >= supernode_report_lifetime; }
 
 Listing SupernodePool::get_listing(const Address& address) const {
+  if (ban_times_.contains(address.to_integer())) {
+    return Listing::evicted;
+  }
   const Listing listing = standings_.get_listing(time_, address);
   const bool is_suspended =
       supernodes_.empty() || (supernodes_.size() == 1 && supernodes_[0].address == address);
@@ -190,6 +216,8 @@ void SupernodePool::expire_reports(std::size_t session_count) {
   absl::erase_if(report_times_, [&](const auto& entry) {
     return time_ - entry.second > supernode_report_lifetime;
   });
+  absl::erase_if(ban_times_,
+                 [&](const auto& entry) { return time_ - entry.second > eviction_duration; });
   const Duration cutoff = time_ - partner_report_lifetime;
   absl::erase_if(candidate_report_times_, [&](const auto& entry) { return entry.second < cutoff; });
   std::erase_if(partners_, [&](const Member& partner) { return partner.report_time < cutoff; });

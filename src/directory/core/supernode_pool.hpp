@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <vector>
 
 #include <absl/container/flat_hash_map.h>
@@ -23,7 +24,22 @@ class SupernodePool {
   /// `store` keeps the observed uptimes, and may be null.
   explicit SupernodePool(KeyValueStore* store = nullptr) : uptimes_(store) {}
 
+  struct Member {
+    UserId user{};
+    Duration report_time{};
+    Address address;
+    std::uint16_t primary_client_count = 0;
+    std::uint16_t free_slot_count = 0;
+    Role role = Role::client;
+    bool is_unreachable = false;
+    bool is_established = false;
+  };
+
   void add_report(UserId user, const proto::PoolMember& report);
+  /// Removes the peer from every list, and lists its address as evicted.
+  void remove_banned_member(UserId user, const Address& address);
+  void remove_banned_members(const std::function<bool(UserId, const Address&)>& is_banned);
+  std::span<const Member> get_supernodes() const { return supernodes_; }
   void advance_time(Duration elapsed) { time_ += elapsed; }
   /// `user`, who asks from `source`, has attached to none of `supernodes`.
   void add_complaints(UserId user, const Address& source, std::span<const Address> supernodes);
@@ -62,17 +78,6 @@ class SupernodePool {
   void restore_snapshot(const proto::PoolSnapshot& snapshot);
 
  private:
-  struct Member {
-    UserId user{};
-    Duration report_time{};
-    Address address;
-    std::uint16_t primary_client_count = 0;
-    std::uint16_t free_slot_count = 0;
-    Role role = Role::client;
-    bool is_unreachable = false;
-    bool is_established = false;
-  };
-
   /// Applies the report's evidence, and sets the member's role and flags from its standing.
   void evaluate_evidence(Member& member, const proto::RoleReport& report);
   void remove_supernode(UserId user);
@@ -90,6 +95,8 @@ class SupernodePool {
   absl::flat_hash_map<std::uint64_t, Duration> free_slot_report_times_;
   /// The same for all that may hold clients.
   absl::flat_hash_map<std::uint64_t, Duration> report_times_;
+  /// The same for the banned ones.
+  absl::flat_hash_map<std::uint64_t, Duration> ban_times_;
   /// The last to report free slots.
   Address latest_supernode_;
   absl::flat_hash_map<UserId, Duration> candidate_report_times_;

@@ -6,6 +6,8 @@ namespace cedarline::directory {
 namespace {
 
 constexpr Duration interval_duration = telemetry_window / 12;
+/// A version without a call for this long gives up its label to another.
+constexpr Duration version_idle_timeout = 1h;
 
 /// One false report must not dominate the histogram's sum.
 void add_clamped_value(BucketHistogram& histogram, double value) {
@@ -19,7 +21,7 @@ void TelemetryCollector::add_report(TimePoint now, const proto::TelemetryReport&
   RecentTelemetry& sums = get_current_sums(now);
   ++totals_.report_count;
   for (const proto::CallSample& call : report.calls()) {
-    add_call(call, sums);
+    add_call(call, select_call_counts(now, ApplicationVersion{report.application_version()}), sums);
   }
   if (report.has_time_to_callable_ms()) {
     add_clamped_value(totals_.time_to_callable, report.time_to_callable_ms() / 1e3);
@@ -39,14 +41,31 @@ void TelemetryCollector::add_report(TimePoint now, const proto::TelemetryReport&
   sums += {.client_time_ms = period_ms, .unattached_time_ms = unattached_ms};
 }
 
-void TelemetryCollector::add_call(const proto::CallSample& call, RecentTelemetry& sums) {
+CallCounts& TelemetryCollector::select_call_counts(TimePoint now, ApplicationVersion version) {
+  auto& counts = totals_.call_counts;
+  const auto is_full = [&] {
+    return counts.size() >= TelemetryTotals::version_count_max && !counts.contains(version);
+  };
+  if (is_full()) {
+    std::erase_if(counts, [&](const auto& entry) {
+      return entry.first != ApplicationVersion::unspecified &&
+             entry.second.update_time + version_idle_timeout <= now;
+    });
+  }
+  CallCounts& selected = is_full() ? totals_.other_call_counts : counts[version];
+  selected.update_time = now;
+  return selected;
+}
+
+void TelemetryCollector::add_call(const proto::CallSample& call, CallCounts& counts,
+                                  RecentTelemetry& sums) {
   // A newer client may know more outcomes.
   if (call.outcome() >= call_outcome_count) {
     return;
   }
   const auto outcome = static_cast<CallOutcome>(call.outcome());
   const CallResult result = get_call_result(outcome);
-  ++totals_.call_counts.at(call.outcome());
+  ++counts.by_outcome.at(call.outcome());
   sums.success_count += result == CallResult::success ? 1 : 0;
   sums.failure_count += result == CallResult::failure ? 1 : 0;
   sums.unanswered_count += result == CallResult::unanswered ? 1 : 0;

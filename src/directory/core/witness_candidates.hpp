@@ -49,6 +49,16 @@ class WitnessCandidates {
     candidates_[index] = candidate;
   }
 
+  void remove_candidate(UserId user) {
+    if (const auto match = indices_.find(user); match != indices_.end()) {
+      const std::size_t index = match->second;
+      candidates_[index] = candidates_.back();
+      indices_[candidates_[index].user] = index;
+      candidates_.pop_back();
+      indices_.erase(user);
+    }
+  }
+
   const WitnessCandidate* find_candidate(UserId user) const {
     const auto match = indices_.find(user);
     return match == indices_.end() ? nullptr : &candidates_[match->second];

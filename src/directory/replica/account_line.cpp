@@ -93,14 +93,22 @@ AccountLine parse_account_line(std::string_view text) {
       line.contacts = parse_user_list(key, value, contacts_max);
     } else if (key == "blocked") {
       line.blocked = parse_user_list(key, value, blocked_users_max);
+    } else if (key == "token_only") {
+      if (!value.is_boolean()) {
+        throw InputError("token_only: expected true or false");
+      }
     } else {
       throw InputError(fmt::format("unknown key {:?}", key));
     }
   }
-  if (account.name.empty() || object.contains("password") == object.contains("password_verifier")) {
-    throw InputError("expected user, and either password or password_verifier");
+  // No password has the verifier of zeros that a token_only account keeps.
+  const std::size_t credential_count = object.count("password") +
+                                       object.count("password_verifier") +
+                                       (object.value("token_only", false) ? 1 : 0);
+  if (account.name.empty() || credential_count != 1) {
+    throw InputError("expected user, and one of password, password_verifier and token_only");
   }
-  if (object.contains("password") && object.contains("password_salt")) {
+  if (!object.contains("password_verifier") && object.contains("password_salt")) {
     throw InputError("password_salt: expected only with password_verifier");
   }
   return line;

@@ -1,5 +1,6 @@
 #include "directory/replica/client_service.hpp"
 
+#include <ctime>
 #include <deque>
 
 #include "directory/core/epoch_floor.hpp"
@@ -42,6 +43,7 @@ class ClientService final : private ReplicatedLog, private LogFollower::Sink {
                .contact_table_size_max = std::size_t{initial_config_.contact_table_mib} << 20,
                .boot_clock_id = runtime::read_boot_clock_id(),
                .history_fence = service.history_fence,
+               .host = {[] { return std::time(nullptr); }, service.verify_identity_token},
                .roster_record =
                    read_roster_record(initial_config_.runtime_directory, state.network_id)},
               crypto::get_sodium_suite(), crypto::SecureRandom()(), *this, store),

@@ -5,6 +5,7 @@
 #include "base/result.hpp"
 #include "config/network_file.hpp"
 #include "crypto/secure_random.hpp"
+#include "directory/replica/admin_key.hpp"
 #include "directory/replica/certificates.hpp"
 #include "directory/replica/key_file.hpp"
 #include "directory/replica/network_signing.hpp"
@@ -52,7 +53,8 @@ void check_addresses(std::vector<NamedAddress> addresses) {
 }
 
 void check_absent(const fs::path& root, const ClusterFiles& files) {
-  std::vector<fs::path> paths{files.network_file, root / signing_key_file_name};
+  std::vector<fs::path> paths{files.network_file, root / signing_key_file_name,
+                              root / admin_key_file_name};
   for (const fs::path& config_file : files.config_files) {
     paths.push_back(config_file);
     if (!fs::exists(root / incomplete_marker_name)) {
@@ -145,8 +147,11 @@ ClusterFiles create_cluster_files(const fs::path& root, const ClusterOptions& op
   network.signing_key = signing_keys.public_key;
   set_public_keys(key_file, network);
 
+  const crypto::SigningKeyPair admin_keys =
+      crypto::get_sodium_suite().derive_signing_keys(generate_key());
   const ReplicaConfig settings{.thread_count = options.thread_count,
                                .sign_in_capacity = options.sign_in_capacity,
+                               .admin_keys = {{default_admin_key_name, admin_keys.public_key}},
                                .policy = options.policy};
   std::vector<ReplicaConfig> configs;
   std::vector<fs::path> key_directories;
@@ -161,6 +166,7 @@ ClusterFiles create_cluster_files(const fs::path& root, const ClusterOptions& op
   create_certificates(key_directories);
   fs::remove(root / incomplete_marker_name);
   create_signing_key_file(root / signing_key_file_name, signing_keys.seed);
+  write_admin_key_file(root / admin_key_file_name, admin_keys);
   for (const ReplicaConfig& config : configs) {
     write_replica_config(files.config_files[config.index], config);
   }

@@ -1,6 +1,6 @@
 // Creates a new directory tier:
 //
-//   ROOT/{network.toml, signing-key.toml}
+//   ROOT/{network.toml, signing-key.toml, admin-key.toml}
 //   ROOT/replica-I/{replica.toml, network.toml, keys/, data/}
 //
 // Each replica-I is self-contained and can be moved to its host. It runs as

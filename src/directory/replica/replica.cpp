@@ -59,7 +59,8 @@ void check_programs_installed() {
 
 class Replica {
  public:
-  Replica(runtime::EventLoop& loop, std::filesystem::path config_file, const ReplicaConfig& config)
+  Replica(runtime::EventLoop& loop, std::filesystem::path config_file, const ReplicaConfig& config,
+          const IdentityVerifier& verify_identity_token)
       : loop_(loop),
         config_file_(std::move(config_file)),
         runtime_directory_(config.runtime_directory),
@@ -75,6 +76,7 @@ class Replica {
     set_keys(load_keys(config));
     stored_history_ = read_signed_history(config.runtime_directory);
     service_.history_fence->add_history(stored_history_);
+    service_.verify_identity_token = verify_identity_token;
     service_.config.store(config);
     service_.reported_keys = stored_key_reports_.list_reports(state_.network_id);
     peer_resolver_.set_addresses(config.peer_addresses);
@@ -209,7 +211,9 @@ class Replica {
     const auto current = service_.keys.load();
     const auto load =
         current && !current->is_network_file_damaged ? load_directory_keys : recover_directory_keys;
-    return std::make_shared<DirectoryKeys>(load(config.key_directory, config.network_file));
+    auto keys = std::make_shared<DirectoryKeys>(load(config.key_directory, config.network_file));
+    keys->admin_keys = config.admin_keys;
+    return keys;
   }
 
   /// Runs `task` again whenever it ends. Only an InputError ends the replica.
@@ -268,7 +272,8 @@ class Replica {
 
 }  // namespace
 
-void run_replica(const std::filesystem::path& config_file) {
+void run_replica(const std::filesystem::path& config_file,
+                 const IdentityVerifier& verify_identity_token) {
   umask(S_IRWXG | S_IRWXO);
   std::signal(SIGPIPE, SIG_IGN);
   redirect_library_logs();
@@ -279,7 +284,7 @@ void run_replica(const std::filesystem::path& config_file) {
   loop.watch_signals({SIGHUP}, [&](int) { replica->reload_config(); });
   const ReplicaConfig config = load_replica_config(config_file);
   check_programs_installed();
-  replica.emplace(loop, config_file, config);
+  replica.emplace(loop, config_file, config, verify_identity_token);
   loop.run();
 }
 

@@ -7,6 +7,7 @@
 #include "config/policy_table.hpp"
 #include "config/values.hpp"
 #include "directory/recovery/admission.hpp"
+#include "directory/replica/admin_key.hpp"
 #include "runtime/files.hpp"
 
 namespace cedarline::directory {
@@ -26,7 +27,7 @@ constexpr std::int64_t scrub_interval_seconds_max = 604'800;
 constexpr std::int64_t sign_in_capacity_max = 1'000'000'000;
 
 constexpr const char* config_template = R"(# One directory replica. Paths are relative to this file.
-# SIGHUP reloads peer_addresses, sign_in_capacity, [policy], and the network and key files.
+# SIGHUP reloads peer_addresses, sign_in_capacity, [admin_keys], [policy], and the network and key files.
 version = {version}
 
 # This replica's position in peer_addresses and in the network file.
@@ -67,6 +68,8 @@ peers = "{peers}"
 # /health and /metrics, without authentication.
 health = "{health}"
 
+# The public keys that `cedarline admin` may use, by the name that the audit log shows.
+{admin_keys}
 {policy})";
 
 fs::path read_path(const config::Table& table, std::string_view key) {
@@ -123,6 +126,7 @@ ReplicaConfig load_replica_config(const fs::path& path) {
   config.client_listen_address = listen.get_value("clients").to_address();
   config.peer_listen_address = check_peer_ports(listen.get_value("peers")).to_address();
   config.health_listen_address = listen.get_value("health").to_address();
+  config.admin_keys = read_admin_keys(root.get_table("admin_keys"));
   config.policy = config::read_replica_policy(root.get_table("policy"));
   document.reject_unknown_keys();
   return config;
@@ -154,6 +158,7 @@ void write_replica_config(const fs::path& path, const ReplicaConfig& config) {
                   arg("clients", to_string(config.client_listen_address)),
                   arg("peers", to_string(config.peer_listen_address)),
                   arg("health", to_string(config.health_listen_address)),
+                  arg("admin_keys", format_admin_keys(config.admin_keys)),
                   arg("policy", config::format_replica_policy(config.policy))),
       {.mode = 0644});
 }

@@ -52,6 +52,7 @@ struct ReplicaConfig {
   std::vector<config::NamedAddress> peer_addresses;
   /// The whole tier's sign-ins per second; 0 means whatever the replicas can do.
   std::uint32_t sign_in_capacity = 0;
+  std::vector<AdminKey> admin_keys;
   Policy policy;
 
   double get_transfer_bytes_per_second() const { return transfer_mib_per_second * 0x1p20; }

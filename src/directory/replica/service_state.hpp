@@ -33,6 +33,8 @@ struct ServiceState {
   Guarded<std::shared_ptr<const DirectoryKeys>> keys;
   Guarded<ReplicaConfig> config;
   Guarded<ServiceReport> report;
+  /// Set before the client service starts.
+  IdentityVerifier verify_identity_token;
   /// The client service proposes it until the report shows its id.
   Guarded<std::optional<SuspensionRequest>> suspension_request;
   const std::shared_ptr<HistoryFence> history_fence =

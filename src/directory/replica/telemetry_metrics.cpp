@@ -15,6 +15,25 @@ std::string format_version(std::uint32_t version) {
                      version / version_radix % version_radix, version % version_radix);
 }
 
+std::string format_version_label(ApplicationVersion version) {
+  if (version == ApplicationVersion::infrastructure) {
+    return "infrastructure";
+  }
+  return version == ApplicationVersion::unspecified ? "unspecified"
+                                                    : format_application_version(version);
+}
+
+void add_call_counts(monitoring::MetricList& list, const std::string& version,
+                     const CallCounts& counts) {
+  for (std::size_t index = 0; index < call_outcome_count; ++index) {
+    const auto outcome = static_cast<CallOutcome>(index);
+    list.add_counter("calls", "Calls that sampled clients dialled.", counts.by_outcome.at(index));
+    list.add_label("application_version", version);
+    list.add_label("outcome", get_enum_name(outcome));
+    list.add_label("result", get_enum_name(get_call_result(outcome)));
+  }
+}
+
 }  // namespace
 
 std::string format_telemetry_metrics(const ServiceReport& report) {
@@ -23,12 +42,10 @@ std::string format_telemetry_metrics(const ServiceReport& report) {
   list.add_counter("reports", "Accepted reports.", totals.report_count);
   list.add_counter("dropped_reports", "Reports that were shed or over a rate limit.",
                    report.statistics.dropped_report_count);
-  for (std::size_t index = 0; index < call_outcome_count; ++index) {
-    const auto outcome = static_cast<CallOutcome>(index);
-    list.add_counter("calls", "Calls that sampled clients dialled.", totals.call_counts.at(index));
-    list.add_label("outcome", get_enum_name(outcome));
-    list.add_label("result", get_enum_name(get_call_result(outcome)));
+  for (const auto& [version, counts] : totals.call_counts) {
+    add_call_counts(list, format_version_label(version), counts);
   }
+  add_call_counts(list, "other", totals.other_call_counts);
   list.add_histogram("ring_seconds",
                      "From a dial until the caller learns of the ring or busy reply.",
                      totals.ring_latency);

@@ -48,6 +48,10 @@ void PresenceKeyExchange::handle_request(TimePoint now, ByteView payload,
     ++peer.drops.unauthenticated;
     return;
   }
+  // The cached list may still name an earlier account. Only the directory can tell.
+  if (request->ticket.certificate.claims.is_name_reused) {
+    return;
+  }
   const crypto::TicketClaims& claims = request->ticket.claims;
   const auto key = context_.contacts.answer_key_query(now, {claims.user, claims.epoch},
                                                       {request->key_proof, request->key_version});

@@ -2,10 +2,11 @@
 
 #include "peer/session/directory_client.hpp"
 #include "peer/session/password_change.hpp"
+#include "peer/session/token_upload.hpp"
 
 namespace cedarline::peer {
 
-/// The commands that create an account, or read or change its profile and password.
+/// The commands that create or delete an account, or read or change its profile and password.
 class AccountCommands {
  public:
   AccountCommands(const PasswordChange::Services& services, DirectoryClient& client)
@@ -14,6 +15,8 @@ class AccountCommands {
   /// After an error, the caller replies; otherwise the reply follows within command_timeout.
   Result<> create_account(TimePoint now, CommandId id, const Command& command);
   Result<> change_password(TimePoint now, CommandId id, const Command& command);
+  Result<> reset_password(TimePoint now, CommandId id, const Command& command);
+  Result<> delete_account(TimePoint now, CommandId id, const Command& command);
   Result<> update_profile(TimePoint now, CommandId id, const Command& command);
   void get_profile(TimePoint now, CommandId id);
 
@@ -24,10 +27,21 @@ class AccountCommands {
     std::string user_name;
     /// The network's, when the command was given.
     std::uint64_t salt = 0;
+    /// Of the key that identifies its requests.
+    crypto::Key key_seed{};
   };
 
-  void send_account_creation(TimePoint now, const PendingCommand& command,
-                             const crypto::Key& proof);
+  /// Creates the account, or with `purpose` RESET_PASSWORD replaces its password.
+  void set_password(TimePoint now, CommandId id, const Command& command,
+                    const std::string& password, directory::proto::TokenPurpose purpose);
+  DirectoryRequest prepare_request(const PendingCommand& command, Bytes plaintext) const;
+  void send_token_part(TimePoint now, const PendingCommand& command,
+                       const std::shared_ptr<TokenUpload>& upload,
+                       const directory::AdmissionToken& admission_token);
+  /// Completes the RequestQueue's task.
+  void send_deletion(TimePoint now, const PendingCommand& command, const std::string& password);
+  /// Ends this device's session if `epoch` of that user has replaced it.
+  void report_revocation(TimePoint now, const std::string& user_name, Epoch epoch) const;
   void send_reply(CommandId id, const Result<directory::proto::Response>& result) const;
 
   PasswordChange::Services services_;

@@ -1,6 +1,9 @@
 #include "peer/session/errors.hpp"
 
+#include <absl/strings/ascii.h>
 #include <fmt/core.h>
+
+#include "protocol/directory/token.hpp"
 
 namespace cedarline::peer {
 namespace {
@@ -32,7 +35,14 @@ std::string_view describe_error(ErrorCode code) {
     case ErrorCode::storage_failure:
       return "the session record could not be written to the state directory";
     case ErrorCode::upgrade_required:
-      return "the directory uses a newer wire version; upgrade this program";
+      return "the directory requires a newer wire version or application version; upgrade this "
+             "program";
+    case ErrorCode::account_suspended:
+      return "the operator has suspended this account";
+    case ErrorCode::invalid_token:
+      return "the token is no longer valid";
+    case ErrorCode::token_required:
+      return "this network creates an account only with a token of its identity service";
     case ErrorCode::stale_state:
       return "the state directory is a snapshot or a copy, and a later version of it has resumed; "
              "sign in with the password";
@@ -84,6 +94,23 @@ Result<> check_password(std::string_view parameter, std::string_view password) {
     return make_error(ErrorCode::invalid_argument, fmt::format("{} is empty", parameter));
   }
   return check_size_limit(parameter, password, password_size_max);
+}
+
+Result<> check_token(const std::string& token) {
+  const std::string trimmed(absl::StripAsciiWhitespace(token));
+  if (trimmed.empty()) {
+    return make_error(ErrorCode::invalid_argument, "token is empty");
+  }
+  return check_size_limit("token", trimmed, directory::token_size_max);
+}
+
+Result<> check_credential(const Command& sign_in) {
+  if (sign_in.token.empty()) {
+    return check_password("password", sign_in.password);
+  }
+  return sign_in.password.empty() ? check_token(sign_in.token)
+                                  : make_error(ErrorCode::invalid_argument,
+                                               "sign_in takes a password or a token, not both");
 }
 
 }  // namespace cedarline::peer

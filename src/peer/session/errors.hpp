@@ -21,6 +21,10 @@ tl::unexpected<Error> make_queue_full_error();
 /// `parameter` names `value` in the error message.
 Result<> check_size_limit(std::string_view parameter, std::string_view value, std::size_t limit);
 Result<> check_password(std::string_view parameter, std::string_view password);
+/// The white space around `token` does not count.
+Result<> check_token(const std::string& token);
+/// A sign-in has a password or a token.
+Result<> check_credential(const Command& sign_in);
 
 /// Returns whether the directory says that a device may not resume.
 inline bool is_ownership_error(ErrorCode code) {

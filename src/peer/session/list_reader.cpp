@@ -23,10 +23,13 @@ constexpr Rate tunnelled_page_rate{
     tunnel_share * directory::tunnel_link_rate.units_per_second / directory::envelope_size_max,
     tunnel_share* directory::tunnel_link_rate.burst_units / directory::envelope_size_max};
 
-using ListVersion = std::pair<std::uint64_t, std::uint32_t>;
+/// Apart from this session, only a loss of data and the removal of deleted contacts change the
+/// lists.
+using ListOrigin = std::pair<std::uint32_t, std::uint32_t>;
+using ListVersion = std::pair<ListOrigin, std::uint32_t>;
 
 ListVersion get_version(const proto::Response& page) {
-  return {page.epoch_floor(), page.own_access().list_version()};
+  return {{page.epoch_floor(), page.own_access().purge_count()}, page.own_access().list_version()};
 }
 
 }  // namespace
@@ -168,8 +171,8 @@ void ListReader::schedule_requests(TimePoint time) {
 
 void ListReader::handle_first_page(TimePoint now, proto::Response response) {
   const bool is_recent = page_set_ && now <= page_set_->update_time + page_set_idle_timeout;
-  // Only this session changes the lists, unless the directory loses changes.
-  if (is_recent && page_set_->pages.empty() && page_set_->version.first == response.epoch_floor()) {
+  if (is_recent && page_set_->pages.empty() &&
+      page_set_->version.first == get_version(response).first) {
     page_set_ = std::make_shared<PageSet>(response, std::move(page_set_->prefixes));
   } else if (!is_recent || !page_set_->has_version_of(response)) {
     page_set_ = std::make_shared<PageSet>(response, ListPrefixes());

@@ -51,6 +51,10 @@ std::optional<directory::PasswordProof> PasswordProofs::request_proof(std::uint6
 
 bool PasswordProofs::try_add_proofs(std::uint64_t account_salt,
                                     directory::proto::PasswordSignIn& request) {
+  if (token_proof_) {
+    request.set_proof(token_proof_->data(), token_proof_->size());
+    return true;
+  }
   const std::uint64_t network_salt = context_.config.network.password_salt;
   const auto proof = request_proof(account_salt);
   const auto new_proof = request_proof(network_salt);

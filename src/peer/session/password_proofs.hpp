@@ -31,6 +31,9 @@ class PasswordProofs : public std::enable_shared_from_this<PasswordProofs> {
         password_(command.password),
         handle_proof_(std::move(handle_proof)) {}
 
+  /// For a sign-in with a token, whose use has registered `proof`. Nothing is hashed.
+  void set_token_proof(const directory::PasswordProof& proof) { token_proof_ = proof; }
+
   /// Returns the proof if it is ready. The first call for a salt starts the hash.
   std::optional<directory::PasswordProof> request_proof(std::uint64_t network_salt);
 
@@ -47,6 +50,7 @@ class PasswordProofs : public std::enable_shared_from_this<PasswordProofs> {
   std::string password_;
   std::function<void(TimePoint now)> handle_proof_;
   std::map<std::uint64_t, std::optional<directory::PasswordProof>> proofs_;
+  std::optional<directory::PasswordProof> token_proof_;
   std::optional<Error> failure_;
 };
 

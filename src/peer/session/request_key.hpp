@@ -2,6 +2,7 @@
 
 #include "overlay/component.hpp"
 #include "protocol/directory/envelope.hpp"
+#include "protocol/directory/messages.pb.h"
 
 namespace cedarline::peer {
 
@@ -17,6 +18,14 @@ inline directory::RequestKey derive_request_key(const overlay::Context& context,
           directory::ExchangeId{keys.public_key, directory::get_key_prefix(directory_key)},
           directory::derive_password_request_key(context.suite, secret, keys.public_key,
                                                  directory_key)};
+}
+
+inline directory::proto::PasswordRequest start_password_request(const overlay::Context& context,
+                                                                const std::string& user_name) {
+  directory::proto::PasswordRequest request;
+  request.set_user_name(user_name);
+  request.set_application_version(to_underlying(context.config.application_version));
+  return request;
 }
 
 }  // namespace cedarline::peer

@@ -70,13 +70,17 @@ Result<> Session::start_command(TimePoint now, CommandId id, const Command& comm
       return get_account_commands().create_account(now, id, command);
     case CommandKind::change_password:
       return get_account_commands().change_password(now, id, command);
+    case CommandKind::reset_password:
+      return get_account_commands().reset_password(now, id, command);
+    case CommandKind::delete_account:
+      return get_account_commands().delete_account(now, id, command);
     case CommandKind::update_profile:
       return get_account_commands().update_profile(now, id, command);
     case CommandKind::get_profile:
       get_account_commands().get_profile(now, id);
       return {};
     case CommandKind::sign_in:
-      return check_password("password", command.password).map([&] {
+      return check_credential(command).map([&] {
         may_restore_session_ = false;
         if (active_ && !is_session_reported()) {
           end_session(now, Change::signed_out);
@@ -272,6 +276,12 @@ void Session::choose_replica(TimePoint now) {
     client_.prefer_replica(choice);
     device_store_.store_replica_choice(choice);
   });
+}
+
+void Session::handle_outdated_version(TimePoint now) {
+  if (active_ && !has_grant()) {
+    end_session(now, Change::signed_out);
+  }
 }
 
 void Session::handle_final_refusal(TimePoint now, ErrorCode code, bool was_resume) {

@@ -174,6 +174,7 @@ class Session final : public overlay::Component,
   void handle_renewal(TimePoint now, const KeyRenewal::Outcome& outcome);
   void handle_grant(TimePoint now, const directory::SignInGrant& grant) override;
   void handle_final_refusal(TimePoint now, ErrorCode code, bool was_resume) override;
+  void handle_outdated_version(TimePoint now) override;
   overlay::SessionInfo describe_grant(const directory::SignInGrant& grant,
                                       const crypto::Ticket& ticket) const;
   void start_granted_session(TimePoint now, const directory::SignInGrant& grant);

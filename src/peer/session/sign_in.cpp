@@ -6,6 +6,7 @@
 #include "peer/session/errors.hpp"
 #include "peer/session/request_key.hpp"
 #include "protocol/directory/location_hint.hpp"
+#include "protocol/directory/token.hpp"
 #include "wire/protobuf.hpp"
 
 namespace cedarline::peer {
@@ -38,7 +39,8 @@ constexpr Duration unvalidated_grant_age_max = 3s;
 bool is_final(ErrorCode code) {
   return code == ErrorCode::wrong_password || code == ErrorCode::unknown_user ||
          code == ErrorCode::login_order_unknown || code == ErrorCode::stale_state ||
-         is_ownership_error(code);
+         code == ErrorCode::account_suspended || code == ErrorCode::invalid_token ||
+         code == ErrorCode::account_exists || is_ownership_error(code);
 }
 
 /// Only a higher login epoch of another installation proves a newer login elsewhere. Without one,
@@ -89,7 +91,9 @@ void SignIn::start_password_sign_in(TimePoint now, CommandId id, const Command& 
   // The key is the login id. Keeping it makes a late commit of the cancelled sign-in a duplicate of
   // this one, where it would otherwise supersede it.
   const bool is_repetition =
-      progress_ && !progress_->is_resume() && progress_->user_name == command.user;
+      progress_ && !progress_->is_resume() && progress_->user_name == command.user &&
+      // The directory expects the token's proof from a key that has presented one.
+      (!progress_->uses_token || !command.token.empty());
   const crypto::Key key_seed =
       is_repetition ? progress_->key_seed : context_.random.draw_bytes<sizeof(crypto::Key)>();
   const directory::AdmissionToken token =
@@ -124,7 +128,15 @@ void SignIn::start_password_sign_in(TimePoint now, CommandId id, const Command& 
       send_password_step(now);
     }
   });
-  progress_->proofs->request_proof(context_.config.network.password_salt);
+  progress_->uses_token = !command.token.empty();
+  if (progress_->uses_token) {
+    const directory::PasswordProof proof = context_.suite.derive_key(key_seed, "token proof", {});
+    progress_->proofs->set_token_proof(proof);
+    progress_->token_upload = std::make_shared<TokenUpload>(
+        start_password_request(context_, command.user), command.token, proto::SIGN_IN, proof);
+  } else {
+    progress_->proofs->request_proof(context_.config.network.password_salt);
+  }
   start_attempt(now);
   find_nearest_replica(now);
 }
@@ -333,6 +345,7 @@ void SignIn::send_resume(TimePoint now) {
       .keys = {context_.keys.exchange.public_key, context_.keys.signing.public_key},
       .device_key = derive_certified_keys().public_key,
       .installation_id = record.installation_id};
+  request.application_version = to_underlying(context_.config.application_version);
   std::ranges::transform(progress_->proposed_supernodes, request.proposed_supernodes.begin(),
                          &Address::to_integer);
   auto encode_plaintext = [this, request](TimePoint /*now*/) mutable {
@@ -344,9 +357,11 @@ void SignIn::send_resume(TimePoint now) {
 }
 
 void SignIn::send_password_step(TimePoint now) {
-  proto::PasswordRequest request;
-  request.set_user_name(progress_->user_name);
-  if (!progress_->challenge) {
+  proto::PasswordRequest request = start_password_request(context_, progress_->user_name);
+  if (progress_->token_upload) {
+    send_request(now, {.plaintext = progress_->token_upload->encode_next_request(),
+                       .reply_size_max = directory::token_reply_size_max});
+  } else if (!progress_->challenge) {
     *request.mutable_get_challenge() = progress_->challenge_request;
     request.mutable_get_challenge()->set_resume_token(
         create_device_record().derive_resume_token(context_.suite, 0));
@@ -423,7 +438,12 @@ void SignIn::handle_answer(TimePoint now, const DirectoryAnswer& answer) {
   progress_->request = 0;
   progress_->token = answer.token;
   std::optional<ErrorCode> error;
-  if (!answer.failure) {
+  if (!answer.failure && progress_->token_upload) {
+    handle_token_reply(now, answer);
+  } else if (answer.failure && answer.failure->code == ErrorCode::wrong_password &&
+             progress_->uses_token) {
+    error = ErrorCode::invalid_token;
+  } else if (!answer.failure) {
     const bool expects_grant = progress_->is_resume() || progress_->challenge;
     error = expects_grant ? accept_grant(now, answer) : accept_challenge(now, answer);
   } else if (is_ownership_error(answer.failure->code) && progress_->is_resume() &&
@@ -437,6 +457,19 @@ void SignIn::handle_answer(TimePoint now, const DirectoryAnswer& answer) {
   if (error) {
     fail_attempt(now, {*error});
   }
+}
+
+void SignIn::handle_token_reply(TimePoint now, const DirectoryAnswer& answer) {
+  const TokenUpload::Step step = progress_->token_upload->handle_reply(answer.body);
+  progress_->token = step.admission_token;
+  if (step.outcome && !*step.outcome) {
+    fail_attempt(now, {step.outcome->error().code}, step.outcome->error().message);
+    return;
+  }
+  if (step.outcome) {
+    progress_->token_upload.reset();
+  }
+  send_password_step(now);
 }
 
 std::optional<ErrorCode> SignIn::accept_challenge(TimePoint now, const DirectoryAnswer& answer) {
@@ -553,11 +586,14 @@ void SignIn::resume_with_next_token(TimePoint now) {
   send_resume(now);
 }
 
-void SignIn::fail_attempt(TimePoint now, const directory::Failure& failure) {
+void SignIn::fail_attempt(TimePoint now, const directory::Failure& failure,
+                          const std::string& message) {
   if (is_final(failure.code)) {
     const ErrorCode code = resolve_error_code(failure, device_store_.get_record());
     Error error = make_directory_error(code, default_retry_after).value();
-    if (code == ErrorCode::not_signed_in) {
+    if (!message.empty()) {
+      error.message = message;
+    } else if (code == ErrorCode::not_signed_in) {
       error.message =
           "a sign-out, a password change or its own later sign-in has revoked this state "
           "directory, or the directory was restored from data that lacks it; sign in with the "
@@ -568,6 +604,11 @@ void SignIn::fail_attempt(TimePoint now, const directory::Failure& failure) {
     cancel_sign_in(now);
     owner_.handle_final_refusal(now, code, was_resume);
     return;
+  }
+  // Unlike a notice of another wire version, this refusal is authenticated.
+  if (failure.code == ErrorCode::upgrade_required && failure.retry_after > Duration{} &&
+      progress_->is_resume()) {
+    owner_.handle_outdated_version(now);
   }
   Duration retry_after = failure.retry_after;
   if (retry_after == Duration{}) {

@@ -9,6 +9,7 @@
 #include "peer/session/device_store.hpp"
 #include "peer/session/directory_client.hpp"
 #include "peer/session/password_proofs.hpp"
+#include "peer/session/token_upload.hpp"
 #include "protocol/directory/messages.pb.h"
 
 namespace cedarline::peer {
@@ -24,6 +25,8 @@ class SignIn {
     /// The DeviceStore holds the device that was granted the session.
     virtual void handle_grant(TimePoint now, const directory::SignInGrant& grant) = 0;
     virtual void handle_final_refusal(TimePoint now, ErrorCode code, bool was_resume) = 0;
+    /// The operator's minimum version refuses the resume, which is retried.
+    virtual void handle_outdated_version(TimePoint /*now*/) {}
     /// The resume's counter is durable, so no other process of this device has it.
     virtual void handle_counter_stored(TimePoint /*now*/) {}
     /// Returns whether `signed_in` has been reported. A resume then reports only a final refusal.
@@ -110,6 +113,9 @@ class SignIn {
     bool is_counter_advanced = false;
     bool is_counter_stored = false;
     std::shared_ptr<PasswordProofs> proofs;
+    bool uses_token = false;
+    /// Until the directory has accepted the token, which precedes the challenge.
+    std::shared_ptr<TokenUpload> token_upload;
     std::optional<directory::proto::Challenge> challenge;
     /// From the first challenge on.
     std::optional<crypto::LoginTag> login_tag;
@@ -152,6 +158,7 @@ class SignIn {
   void renew_challenge(TimePoint now);
 
   void handle_answer(TimePoint now, const DirectoryAnswer& answer);
+  void handle_token_reply(TimePoint now, const DirectoryAnswer& answer);
   /// Each returns the cause of its failure, if any.
   std::optional<ErrorCode> accept_challenge(TimePoint now, const DirectoryAnswer& answer);
   std::optional<ErrorCode> accept_grant(TimePoint now, const DirectoryAnswer& answer);
@@ -163,7 +170,9 @@ class SignIn {
   void finish_sign_in(TimePoint now, const Grant& grant);
   void resume_with_next_token(TimePoint now);
 
-  void fail_attempt(TimePoint now, const directory::Failure& failure);
+  /// `message` replaces the standard one of a final refusal.
+  void fail_attempt(TimePoint now, const directory::Failure& failure,
+                    const std::string& message = {});
   /// For a refusal that is not final.
   void report_retry(TimePoint now, const Error& error);
   void report_refusal(TimePoint now, const Error& error);

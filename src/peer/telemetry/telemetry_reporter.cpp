@@ -132,6 +132,7 @@ void TelemetryReporter::handle_timeout(TimePoint now) {
 proto::TelemetryReport TelemetryReporter::build_report(TimePoint now) const {
   proto::TelemetryReport report;
   report.set_version(version);
+  report.set_application_version(to_underlying(context_.config.application_version));
   report.mutable_calls()->Add(state_->calls.begin(), state_->calls.end());
   if (const auto& duration = state_->time_to_callable) {
     report.set_time_to_callable_ms(count_milliseconds(*duration));

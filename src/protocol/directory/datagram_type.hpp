@@ -28,6 +28,8 @@ enum class DatagramType : std::uint8_t {
   history_reply,
   directive,  ///< From a replica to a witness.
   witness_report,
+  admin_request,  ///< Encrypted like a password request, and signed with an admin key.
+  unknown_admin_key,
   /// Has no header, and is never sent as a type: see write_version_notice.
   version_notice,
 };

@@ -69,14 +69,16 @@ wire::Writer encode_request(const crypto::Suite& suite, const RequestKey& key,
 
 std::optional<RequestEnvelope> parse_request(ByteView datagram) {
   const auto type = parse_type(datagram);
-  if (!type || *type > DatagramType::probe_request) {
+  if (!type || (*type > DatagramType::probe_request && *type != DatagramType::admin_request)) {
     return std::nullopt;
   }
   wire::Reader reader(datagram.subspan(wire::header_size));
   RequestEnvelope request{.type = *type, .header = reader.read<RequestHeader>()};
   if (*type != DatagramType::probe_request) {
-    request.key_id = *type == DatagramType::password_request ? KeyId(reader.read<ExchangeId>())
-                                                             : KeyId(reader.read<CredentialId>());
+    const bool has_exchange =
+        *type == DatagramType::password_request || *type == DatagramType::admin_request;
+    request.key_id =
+        has_exchange ? KeyId(reader.read<ExchangeId>()) : KeyId(reader.read<CredentialId>());
     request.is_restored =
         *type == DatagramType::session_request && reader.read<std::uint8_t>() != 0;
     request.history_version = reader.read<std::uint32_t>();
@@ -171,6 +173,7 @@ std::optional<AnswerEnvelope> parse_answer(ByteView datagram) {
       answer.replica_index = reader.read<std::uint8_t>();
       break;
     case DatagramType::unknown_key:
+    case DatagramType::unknown_admin_key:
     case DatagramType::history_demand:
       answer.network_serial = reader.read<std::uint32_t>();
       break;

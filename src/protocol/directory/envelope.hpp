@@ -108,7 +108,8 @@ void write_cookie(wire::Writer& writer, std::uint64_t request_nonce, std::uint64
 void write_refusal(wire::Writer& writer, std::uint64_t request_nonce, Duration retry_after,
                    const AdmissionToken& token);
 void write_redirect(wire::Writer& writer, std::uint64_t request_nonce, std::uint8_t replica_index);
-/// `type` is unknown_key or history_demand. Either can follow from an outdated configuration.
+/// `type` is unknown_admin_key, or else unknown_key or history_demand, which can follow from an
+/// outdated configuration.
 void write_rejection(wire::Writer& writer, DatagramType type, std::uint64_t request_nonce,
                      std::uint32_t network_serial);
 

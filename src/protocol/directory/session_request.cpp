@@ -25,7 +25,8 @@ constexpr std::size_t evidence_size_max = 26 + listing_queries_max;
 
 bool is_write(const Request& request) {
   return request.has_change_lists() || request.has_update_profile() ||
-         request.has_change_password() || request.has_replace_presence_key();
+         request.has_change_password() || request.has_replace_presence_key() ||
+         request.has_delete_account();
 }
 
 bool is_served_before_grant(const Request& request) {
@@ -70,6 +71,8 @@ bool is_session_request_valid(UserId user, const Request& request) {
     case Request::kChangePassword:
       return request.change_password().old_proof().size() == sizeof(PasswordProof) &&
              request.change_password().new_proof().size() == sizeof(PasswordProof);
+    case Request::kDeleteAccount:
+      return request.delete_account().size() == sizeof(PasswordProof);
     case Request::kGetSupernodes:
       return std::cmp_less_equal(request.get_supernodes().attachments_size(), attachments_max);
     case Request::kReportRole:

@@ -1,0 +1,1 @@
+cedarline_add_library(cedarline_admin cedarline_directory_protocol cedarline_network_protocol)

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "directory/core/account_lifecycle.hpp"
+#include "directory/core/audit_log.hpp"
+#include "directory/core/network_settings.hpp"
+#include "directory/core/supernode_pool.hpp"
+
+namespace cedarline::directory {
+
+/// The part of the replicated state that applies the operator's commands.
+class Administration {
+ public:
+  Administration(KeyValueStore& store, AccountLifecycle& lifecycle, SupernodePool& pool)
+      : lifecycle_(lifecycle),
+        pool_(pool),
+        epoch_floor_(load_epoch_floor(store)),
+        audit_log_(store),
+        settings_(store) {}
+
+  /// Records the operation with its outcome. A copy, or one of another history, changes nothing.
+  void apply_command(const proto::AdminCommand& command);
+
+  const AuditLog& get_audit_log() const { return audit_log_; }
+  const NetworkSettings& get_settings() const { return settings_; }
+
+ private:
+  /// Returns AuditRecord::login_epoch.
+  Result<std::uint32_t> apply_operation(const proto::AuditRecord& record);
+
+  AccountLifecycle& lifecycle_;
+  SupernodePool& pool_;
+  const std::uint32_t epoch_floor_;
+  AuditLog audit_log_;
+  NetworkSettings settings_;
+};
+
+}  // namespace cedarline::directory

@@ -1,0 +1,31 @@
+// What the directory's state machine needs of its host for tokens and the audit log.
+#pragma once
+
+#include <functional>
+
+#include "base/result.hpp"
+#include "protocol/directory/admin.pb.h"
+
+namespace cedarline::directory {
+
+/// Of a JSON Web Token that an identity key has signed. Times are in Unix seconds.
+struct IdentityClaims {
+  std::string user_name;
+  std::int64_t issue_time = 0;
+  std::int64_t expiry_time = 0;
+};
+
+using IdentityKeys = google::protobuf::RepeatedPtrField<proto::IdentityKey>;
+/// Fails with `invalid_token` unless the token is valid at `unix_time`. It does not detect reuse.
+using IdentityVerifier = std::function<Result<IdentityClaims>(
+    const std::string& token, const IdentityKeys& keys, std::int64_t unix_time)>;
+
+/// Both are thread-safe. Only front ends call them, and put the results into log commands.
+struct HostServices {
+  /// In seconds. No order of sessions depends on it.
+  std::function<std::int64_t()> read_unix_time = [] { return 0; };
+  /// If null, every JSON Web Token is refused.
+  IdentityVerifier verify_identity_token;
+};
+
+}  // namespace cedarline::directory

@@ -1,0 +1,76 @@
+#include "directory/replica/admin_key.hpp"
+
+#include <fmt/format.h>
+
+#include "config/values.hpp"
+#include "crypto/user_name.hpp"
+#include "directory/replica/signing_key.hpp"
+#include "runtime/files.hpp"
+
+namespace cedarline::directory {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::int64_t admin_key_format_version = 1;
+
+}  // namespace
+
+crypto::SigningKeyPair load_admin_key_file(const fs::path& path) {
+  const config::Document document = load_secret_document(path);
+  const config::Table root = document.get_root();
+  root.get_value("version").to_integer(admin_key_format_version, admin_key_format_version);
+  const crypto::Key seed = root.get_value("admin_seed").to_key();
+  document.reject_unknown_keys();
+  return derive_signing_keys(seed);
+}
+
+void write_admin_key_file(const fs::path& path, const crypto::SigningKeyPair& keys) {
+  runtime::write_file_atomically(
+      fs::weakly_canonical(path),
+      fmt::format("# Secret. It authorizes `cedarline admin`: keep it off the replicas' hosts.\n"
+                  "version = {}\nadmin_seed = \"{}\"\n",
+                  admin_key_format_version, config::format_hex(keys.seed)));
+}
+
+std::vector<AdminKey> read_admin_keys(const config::Table& table) {
+  std::vector<AdminKey> keys;
+  for (const std::string& name : table.list_keys()) {
+    const config::Value value = table.get_value(name);
+    const Result<std::string> normalized = crypto::normalize_user_name(name);
+    if (!normalized) {
+      value.throw_error("the name of a key has 1 to 32 of a-z, 0-9, '.', '_' and '-'");
+    }
+    if (keys.size() == admin_key_count_max) {
+      value.throw_error(fmt::format("the limit is {} keys", admin_key_count_max));
+    }
+    keys.push_back({*normalized, value.to_key()});
+  }
+  return keys;
+}
+
+std::string format_admin_keys(const std::vector<AdminKey>& keys) {
+  std::string text = "[admin_keys]\n";
+  for (const AdminKey& key : keys) {
+    text += fmt::format("{} = \"{}\"\n", config::quote_string(key.name),
+                        config::format_hex(key.public_key));
+  }
+  return text;
+}
+
+void add_first_admin_key(const fs::path& key_file, const std::vector<fs::path>& config_files) {
+  for (const fs::path& path : config_files) {
+    if (config::Document::load_file(path).get_root().find_value("admin_keys")) {
+      continue;
+    }
+    if (!fs::exists(key_file)) {
+      write_admin_key_file(key_file, derive_signing_keys(generate_key()));
+    }
+    const AdminKey key{default_admin_key_name, load_admin_key_file(key_file).public_key};
+    runtime::write_file_atomically(
+        fs::canonical(path), runtime::read_file(path).value() + "\n" + format_admin_keys({key}),
+        {.mode = static_cast<mode_t>(fs::status(path).permissions())});
+  }
+}
+
+}  // namespace cedarline::directory

@@ -1,0 +1,157 @@
+"""`cedarline admin` and the account commands of a client, on one network of real processes."""
+
+import os
+import re
+import signal
+import urllib.request
+from collections.abc import Iterator
+
+import pytest
+
+from administration import Admin, IdentityService
+from driver import (PRESENCE_DEADLINE, Network, connect_call, make_password, run_cedarline,
+                    run_successfully, wait_until)
+
+
+@pytest.fixture(scope="module")
+def network(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Network]:
+    with Network(tmp_path_factory.mktemp("administration")) as started_network:
+        yield started_network
+
+
+@pytest.fixture
+def admin(network):
+    return Admin(network.network_file.parent)
+
+
+def test_suspension_ends_the_session_and_its_call(network, admin):
+    ann, bob = network.start_user("ann"), network.start_user("bob")
+    call_id = connect_call(ann, bob)
+    admin.run_command("suspend-account", " Ann ")
+    ann.wait_for_event("superseded")
+    bob.wait_for_event("call_ended", call_id=call_id)
+    assert not bob.try_command("call", user="ann")["ok"]
+    refusal = ann.try_command("sign_in", user="ann", password=make_password("ann"))
+    assert refusal["error"] == "account_suspended" and refusal["retry_after_ms"] > 0
+    assert "suspended: true\n" in admin.run_program("get-account", "ann").stdout
+
+    admin.run_command("reinstate-account", "ann")
+    ann.sign_in("ann")
+    admin.run_command("sign-out", "ann")
+    ann.wait_for_event("superseded")
+    records = admin.run_command("read-audit-log", "--count", 4)["records"]
+    assert [(record["key"], record["command"], record["user"]) for record in records] == [
+        ("admin", command, "ann")
+        for command in ("suspend-account", "get-account", "reinstate-account", "sign-out")]
+
+
+def test_deleted_name_is_registered_again_without_its_contacts(network, admin):
+    dan, eve = network.start_user("dan"), network.start_user("eve")
+    dan.run_command("update_profile", display_name="Dan\n\x1b[2J")
+    dan.run_command("add_contact", user="eve")
+    eve.run_command("add_contact", user="dan")
+    eve.wait_for_event("presence_changed", PRESENCE_DEADLINE, user="dan", presence="online")
+    export = admin.run_command("export-account", "dan")
+    assert (export["display_name"], export["contacts"]) == ("Dan\n\x1b[2J", ["eve"])
+    assert "\x1b" not in admin.run_program("export-account", "dan").stdout
+
+    assert dan.try_command("delete_account", password="wrong")["error"] == "wrong_password"
+    dan.run_command("delete_account", password=make_password("dan"))
+    assert not dan.get_status()["user"]
+    assert admin.try_command("get-account", "dan")["error"] == "unknown_user"
+    eve.wait_for_event("presence_changed", PRESENCE_DEADLINE, user="dan", presence="offline")
+    dan.run_command("create_account", user="dan", password=make_password("dan"))
+    dan.sign_in("dan")
+    assert dan.run_command("list_contacts")["contacts"] == []
+    assert eve.run_command("list_contacts")["contacts"] == []
+
+
+def test_tokens_work_once_in_json_and_in_the_console(network, admin, tmp_path):
+    service = IdentityService(tmp_path, admin)
+    admin.run_command("set-sign-up", "token")
+    fay = network.start_peer("fay")
+    assert fay.try_command("create_account", user="fay", password="x")["error"] == "token_required"
+    assert "expired" in fay.try_command("sign_in", user="fay",
+                                        token=service.sign_token("fay", exp=1))["message"]
+    token = service.sign_token("fay", groups="x" * 2000)
+    fay.run_command("sign_in", user="fay", token=token)
+    assert fay.try_command("sign_in", user="fay", token=token)["error"] == "invalid_token"
+
+    issued_token = admin.run_command("issue-token", "fay")["token"]
+    lines = ["reset_password fay", issued_token, "new", "reset_password fay", issued_token, "newer",
+             "create_account gus --token", "secret", service.sign_token("gus"),
+             "sign_in gus away --token", service.sign_token("gus"), "delete_account", "secret"]
+    output = run_cedarline("peer", "--network", network.network_file, "--state-dir",
+                           tmp_path / "console", input_text="\n".join(lines) + "\n").stdout
+    assert re.findall(r"^Error: .*\((\w+)\)", output, re.MULTILINE) == ["invalid_token"], output
+    assert admin.try_command("get-account", "gus")["error"] == "unknown_user"
+    fay.wait_for_event("superseded")
+    fay.run_command("sign_in", user="fay", password="new")
+    admin.run_command("remove-identity-key", service.key_id)
+    admin.run_command("set-sign-up", "open")
+
+
+def test_banned_supernode_stops_serving(network, admin):
+    def list_users():
+        return [entry["user"] for entry in admin.run_command("list-supernodes")["supernodes"]]
+
+    hal = network.start_user("hal", "--supernode", "always")
+    wait_until(lambda: "hal" in list_users())
+    admin.run_command("ban-supernode", "hal")
+    assert "hal" not in list_users()
+    wait_until(lambda: hal.get_status()["role"] != "supernode")
+    assert admin.run_command("get-settings")["bans"] == ["hal"]
+
+
+def test_minimum_version_refuses_a_resume_and_labels_calls(network, admin):
+    def read_metrics():
+        return "".join(
+            urllib.request.urlopen(f"http://{replica['health_address']}/metrics").read().decode()
+            for replica in network.replicas)
+
+    old = network.start_user("ida", "--application-version", "2.9")
+    new = network.start_user("jon", "--application-version", "2.10")
+    connect_call(new, old)
+    old.stop_process()
+    admin.run_command("set-minimum-version", "2.10")
+    network.start_peer("ida", "--application-version", "2.9").wait_for_event(
+        "sign_in_refused", error="upgrade_required")
+    admin.run_command("set-minimum-version", "0")
+    wait_until(lambda: re.search(r'client_calls_total{.*application_version="2.10.0".*} 1',
+                                 read_metrics()), timeout=90)
+
+
+def test_bad_input_changes_nothing(admin):
+    records = admin.run_command("read-audit-log")["records"]
+    for arguments in (["get-account", "a b"], ["ban-supernode", "10.0.0.1/8"], ["dance"], [],
+                      ["set-minimum-version", "v2"], ["issue-token", "ann", "--lifetime", "999h"],
+                      ["add-identity-key", __file__, "--issuer", "a", "--audience", "b"]):
+        result = admin.run_program(*arguments)
+        assert result.returncode == 2 and result.stderr, arguments
+    assert admin.run_command("read-audit-log")["records"] == records
+
+
+def test_another_key_is_refused_until_the_replicas_list_it(network, admin, tmp_path):
+    directory = network.network_file.parent
+    table = run_successfully("create-admin-key", "--out", tmp_path / "key.toml", "--name", "kim")
+    other = Admin(directory, tmp_path / "key.toml")
+    assert other.try_command("get-account", "nobody")["error"] == "unauthorized"
+    for index, replica in enumerate(network.replicas):
+        config_file = directory / f"replica-{index}/replica.toml"
+        config_file.write_text(config_file.read_text().replace("[admin_keys]\n", table))
+        os.kill(replica["pid"], signal.SIGHUP)
+    wait_until(lambda: other.try_command("get-account", "nobody")["error"] == "unknown_user")
+    assert admin.run_command("read-audit-log", "--count", 1)["records"][0]["key"] == "kim"
+
+
+def test_command_follows_a_key_rotation_that_its_network_file_lacks(network, admin):
+    directory = network.network_file.parent
+    for step in ("begin", "activate", "finish"):
+        run_successfully("rotate-keys", "--config", directory / "replica-0/replica.toml", step)
+        for index, replica in enumerate(network.replicas):
+            for name in ("network.toml", "keys/directory.toml"):
+                content = (directory / "replica-0" / name).read_bytes()
+                (directory / f"replica-{index}" / name).write_bytes(content)
+            os.kill(replica["pid"], signal.SIGHUP)
+        run_successfully("confirm-network", "--config", directory / "replica-0/replica.toml")
+    assert admin.run_command("get-settings")["sign_up"] == "open"

@@ -1,0 +1,56 @@
+// What the running contacts of a user see of a deletion, and what the name's next account sees.
+#include "peer/presence/whole_peer_fixture.hpp"
+#include "support/admin_device.hpp"
+
+namespace cedarline::test {
+namespace {
+
+using enum CommandKind;
+using enum Presence;
+
+struct DeletedAccountTest : WholePeerTest {
+  void register_bob_again() {
+    EXPECT_FALSE(bob->run_command({.kind = delete_account, .password = password}).error);
+    EXPECT_FALSE(bob->run_command({create_account, "bob", password}).error);
+  }
+
+  static bool has_seen_presence(const PeerDevice& watcher) {
+    return std::ranges::any_of(watcher.events, [](const Event& event) {
+      return event.kind == EventKind::presence_changed && event.presence != offline &&
+             event.presence != unknown;
+    });
+  }
+};
+
+TEST_F(DeletedAccountTest, OtherContactsKeepSeeingThePresenceAndTheNameCanBeAddedAgain) {
+  register_bob_again();
+  PeerDevice& stranger = add_peer("bob", SupernodeMode::never);
+  ASSERT_FALSE(stranger.run_command({add_contact, "ann"}).error);
+  EXPECT_EQ(ann->run_command({list_contacts}).contacts, (std::vector<Contact>{{"eve", online}}));
+  choose_presence(busy);
+  network.run_for(15s);
+  EXPECT_EQ(get_shown_presence(*eve), busy);
+  EXPECT_FALSE(has_seen_presence(stranger));
+
+  ASSERT_FALSE(ann->run_command({add_contact, "bob"}).error);
+  network.run_for(15s);
+  EXPECT_EQ(get_shown_presence(stranger), busy);
+}
+
+TEST_F(DeletedAccountTest, SuspendedUserLeavesItsCallAndGoesOfflineAlthoughItsDeviceHearsNothing) {
+  const CallId call_id = bob->run_command({call, "ann"}).call_id;
+  ASSERT_FALSE(ann->run_command({.kind = answer, .call_id = call_id}).error);
+  network.run_for(3s);
+  network.filter = [&](const Packet& packet) {
+    return packet.destination.address != ann->host.address ||
+           wire::parse_header(packet.datagram)->family == wire::Family::media;
+  };
+  AdminDevice admin(cluster);
+  ASSERT_TRUE(admin.run_operation(&AdminDevice::Operation::mutable_suspend_account, "ann"));
+  network.run_for(5s);
+  EXPECT_EQ(std::ranges::count(bob->events, EventKind::call_ended, &Event::kind), 1);
+  EXPECT_TRUE(network.run_until([&] { return get_shown_presence(*eve) == offline; }, 20s));
+}
+
+}  // namespace
+}  // namespace cedarline::test
