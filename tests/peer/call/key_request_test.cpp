@@ -8,6 +8,7 @@ struct KeyRequestTest : CallTest, testing::WithParamInterface<bool> {};
 // The owner's cached list may name the deleted account, whose id the next one has too.
 TEST_P(KeyRequestTest, OwnerConsultsItsListUnlessTheRequestersNameHasBeenReused) {
   const bool is_name_reused = GetParam();
+  sign_in_both();
   const crypto::SigningKeyPair device_keys = world.suite.derive_signing_keys({7});
   crypto::Ticket& ticket = caller.session->ticket;
   const crypto::CertificateClaims claims{caller.user, get_login_epoch(ticket.claims.epoch),
