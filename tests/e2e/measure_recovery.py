@@ -1,5 +1,6 @@
 """Prints how long the directory takes to recover: measure_recovery.py REPLICA_COUNT TRIAL_COUNT."""
 
+import itertools
 import signal
 import statistics
 import sys
@@ -8,7 +9,7 @@ import time
 from collections import defaultdict
 from pathlib import Path
 
-from cluster import Cluster, kill_replicas, start_replicas
+from cluster import Cluster, Replica, kill_replicas, start_replicas
 from driver import wait_until
 
 
@@ -39,6 +40,19 @@ def measure_trial(cluster: Cluster, fault: str) -> dict[str, float]:
     return durations
 
 
+def measure_lost_host(cluster: Cluster, lost: Replica, stop_interval: float) -> float:
+    """Return the time from the start of the others until each of them serves."""
+    cluster.write_contacts(lost, 3)
+    for replica in cluster.replicas:
+        replica.stop_process(signal.SIGTERM)
+        time.sleep(stop_interval)
+    start_time = time.monotonic()
+    start_replicas([replica for replica in cluster.replicas if replica is not lost])
+    duration = time.monotonic() - start_time
+    start_replicas([lost])
+    return duration
+
+
 def print_measurements(replica_count: int, trial_count: int) -> None:
     samples = defaultdict(list)
     with tempfile.TemporaryDirectory() as path, Cluster(Path(path), replica_count) as cluster:
@@ -48,6 +62,10 @@ def print_measurements(replica_count: int, trial_count: int) -> None:
         for fault in faults * trial_count:
             for name, duration in measure_trial(cluster, fault).items():
                 samples[name].append(duration)
+        if replica_count % 2 == 0:
+            for lost, stop_interval in itertools.product(cluster.replicas, (0, 3)):
+                samples[f"all stopped {stop_interval} s apart and one lost, until all serve"].append(
+                    measure_lost_host(cluster, lost, stop_interval))
         cluster.check_durability()
     for name, values in samples.items():
         print(f"{name}: min {min(values):.2f} s, median {statistics.median(values):.2f} s, "
