@@ -18,7 +18,7 @@ ssh() (
   mkdir -p "$host_root" && cd "$host_root" && eval "$(relocate_text <<< "${*:2}")"
 )
 
-apt-get() { [ "$1" = update ] || { dpkg-deb --extract "$3" . && mkdir -p var/lib/cedarline; }; }
+apt-get() { [[ $1 = update || $1 = upgrade ]] || { dpkg-deb --extract "$3" . && mkdir -p var/lib/cedarline; }; }
 
 # These drop the arguments that name the user.
 runuser() { "${@:4}"; }
@@ -48,6 +48,7 @@ systemctl() {
     stop) stop_unit "$2" ;;
     reload) kill -HUP "$(< "$2.pid")" ;;
     restart) stop_unit "$2" && start_unit "$2" ;;
+    reboot) start_unit cedarline-directory && touch rebooted && return 255 ;;
     *) return 1 ;;
   esac
 }

@@ -1,5 +1,6 @@
 """Four and six replicas serve with no operator although a host never returns."""
 
+import json
 import signal
 import time
 from pathlib import Path
@@ -7,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from cluster import Cluster, Replica, kill_replicas, start_replicas, wait_until_serving
-from driver import Network, wait_until
+from driver import Network, run_cedarline, wait_until
 from test_absent_replicas import query_status
 from test_resize import add_replicas, remove_replicas
 
@@ -86,6 +87,25 @@ def test_two_empty_disks_wait_for_the_missing_replica(cluster: Cluster) -> None:
     assert query_status(cluster)["recovery"]["command"] is None
     start_replicas([missing])
     cluster.check_durability()
+
+
+@pytest.mark.parametrize("cluster", [4], indirect=True)
+def test_check_reboot_passes_only_if_a_majority_remains(cluster: Cluster) -> None:
+    def check_reboot(index: int) -> tuple[int, str]:
+        result = run_cedarline("admin", "--network", cluster.directory / "network.toml", "--key",
+                               cluster.directory / "admin-key.toml", "--json", "check-reboot", index)
+        return result.returncode, result.stdout + result.stderr
+
+    wait_until(lambda: all(check_reboot(index)[0] == 0 for index in range(4)))
+    status, output = check_reboot(4)
+    assert status == 2 and "lists 4 replicas" in output
+    cluster.replicas[3].stop_process()
+    for index in range(3):
+        status, output = check_reboot(index)
+        assert status == 1 and "a write needs 3" in json.loads(output)["message"]
+    wait_until(lambda: check_reboot(3)[0] == 0)
+    kill_replicas(cluster.replicas)
+    assert check_reboot(3)[0] == 1
 
 
 @pytest.mark.parametrize("cluster", [3, 5], indirect=True)

@@ -99,6 +99,8 @@ def test_operations_page_works_as_written(package_directory: Path, tmp_path: Pat
         shell.check_call().run_command("update_profile", display_name="before the backup")
 
         shell.run_section("Rolling restart and upgrade")
+        shell.run_section("Patch the replicas' hosts")
+        assert len(list(tmp_path.glob("*/rebooted"))) == 6
         old_keys = re.findall("[0-9a-f]{64}", shell.network_file.read_text())
         shell.run_section("Rotate keys")
         assert [key in shell.network_file.read_text() for key in old_keys] == [False, False, True]

@@ -113,7 +113,8 @@ void add_admin_command(CLI::App& app) {
   command.add_option("--timeout", arguments->timeout, "How long to wait for the directory")
       ->capture_default_str();
   command.require_subcommand(1);
-  for (const auto& table : {list_account_subcommands(), list_network_subcommands()}) {
+  for (const auto& table :
+       {list_account_subcommands(), list_network_subcommands(), list_replica_subcommands()}) {
     for (const AdminSubcommand& entry : table) {
       CLI::App& subcommand =
           *command.add_subcommand(std::string(entry.name), std::string(entry.description));

@@ -45,6 +45,7 @@ struct AdminSubcommand {
 /// Each file of subcommands has one such table. admin_command.cpp lists them.
 std::vector<AdminSubcommand> list_account_subcommands();
 std::vector<AdminSubcommand> list_network_subcommands();
+std::vector<AdminSubcommand> list_replica_subcommands();
 
 /// Returns RFC 3339, in UTC.
 std::string format_unix_time(std::int64_t unix_time);
