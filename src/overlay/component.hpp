@@ -30,6 +30,7 @@ enum class Change : std::uint8_t {
   network_changed,      ///< PeerConfig::network has been replaced by a newer configuration.
   ticket_renewed,       ///< The session has a new certificate, and the same claims.
   route_changed,        ///< The machine's routes, or the IP of a replica's host name, have changed.
+  user_blocked,         ///< The directory has added a user to the block list.
   session_replacing,    ///< This device replaces its own session. signed_out follows.
   session_confirmed,    ///< A restored session has its first Confirmation, and reports `signed_in`.
   session_resumed,      ///< The directory has granted a restored session, which continues.

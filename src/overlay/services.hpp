@@ -232,6 +232,12 @@ class DirectoryService {
   /// A write, after which a read of the lists gives the new key.
   virtual void replace_presence_key(TimePoint now, Callback<> callback) = 0;
 
+  /// Keeps the list requests and writes that follow this call unsent until the result is called,
+  /// which must be within command_timeout.
+  virtual std::function<void(TimePoint now)> hold_requests() {
+    return [](TimePoint /*now*/) {};
+  }
+
   /// `kind` is add_contact, remove_contact, block_user or unblock_user.
   virtual void change_list(TimePoint now, CommandKind kind, const std::string& user_name,
                            Callback<ListChangeResult> callback) = 0;
@@ -262,6 +268,18 @@ class AttachmentService {
   virtual void report_own_service(TimePoint now, const Address& address) = 0;
 };
 
+/// What the device's own lists say of a caller.
+struct StoredBlock {
+  enum class State : std::uint8_t {
+    unknown,  ///< The directory may hold a change of this block that the device lacks.
+    absent,
+    present,
+  };
+
+  State state = State::unknown;
+  std::uint32_t list_version = 0;
+};
+
 /// The signed-in user's lists, as this device holds them.
 class ContactService {
  public:
@@ -271,6 +289,8 @@ class ContactService {
   virtual bool may_be_blocked(UserId user) const = 0;
   /// Returns false if this user is invisible, and `caller` is not known as a mutual contact.
   virtual bool try_admit_caller(TimePoint /*now*/, UserId /*caller*/) { return true; }
+
+  virtual StoredBlock find_stored_block(UserId user) const = 0;
 
   virtual KeyQuery build_key_query(UserId contact) const = 0;
   /// Returns a key of this user if `watcher` is the latest known session of a contact that is not

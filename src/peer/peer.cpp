@@ -13,6 +13,7 @@
 #include "peer/network/network_updater.hpp"
 #include "peer/presence/presence_client.hpp"
 #include "peer/session/session.hpp"
+#include "peer/session/ticket_confirmer.hpp"
 #include "peer/takeover/takeover_monitor.hpp"
 #include "peer/telemetry/telemetry_reporter.hpp"
 #include "peer/witness/witness_client.hpp"
@@ -60,7 +61,9 @@ struct Peer::Components final : overlay::Listener,
         attachments(context, session),
         witnesses(context, attachments),
         presence(context, session, attachments),
-        calls(context, session, attachments, presence, presence),
+        confirmer(context.random, session, witnesses,
+                  [this] { return presence.get_list_version(); }),
+        calls(context, session, attachments, presence, presence, witnesses),
         takeovers(context, session, attachments, presence,
                   [this](UserId user) { return supernode->find_client(user); }),
         telemetry(context, session, *this),
@@ -81,6 +84,7 @@ struct Peer::Components final : overlay::Listener,
     visitor(attachments);
     visitor(witnesses);
     visitor(presence);
+    visitor(confirmer);
     visitor(calls);
     visitor(takeovers);
     if (network_updater) {
@@ -145,6 +149,7 @@ struct Peer::Components final : overlay::Listener,
   }
 
   void handle_notice_route_changed(TimePoint now, const overlay::NoticeRoute& route) override {
+    calls.handle_notice_route_changed(now, route);
     takeovers.handle_notice_route_changed(now, route);
   }
 
@@ -199,6 +204,7 @@ struct Peer::Components final : overlay::Listener,
   Attachments attachments;
   WitnessClient witnesses;
   PresenceClient presence;
+  TicketConfirmer confirmer;
   CallManager calls;
   TakeoverMonitor takeovers;
   std::unique_ptr<NetworkUpdater> network_updater;

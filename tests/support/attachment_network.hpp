@@ -195,7 +195,9 @@ struct AttachmentPeer final : Node,
                                         keys.exchange.public_key, keys.signing.public_key};
       session = {.ticket = crypto::issue_tickets(registry.suite, registry.directory_keys,
                                                  registry.random, {&claims, 1})[0],
-                 .supernodes = registry.sample_pool().supernodes};
+                 .supernodes = registry.is_cut_off(host.address)
+                                   ? std::vector<Address>()
+                                   : registry.sample_pool().supernodes};
       links.set_ticket(&session->ticket);
       handle_change(now, overlay::Change::signed_in);
     });

@@ -8,6 +8,7 @@
 #include "crypto/user_name.hpp"
 #include "link/link_table.hpp"
 #include "peer/call/call_manager.hpp"
+#include "protocol/witness/constants.hpp"
 #include "supernode/relay/call_router.hpp"
 #include "supernode/relay/relay.hpp"
 #include "support/test_network.hpp"
@@ -51,7 +52,11 @@ struct CallWorld final : Node {
   std::set<UserId> signed_out_users;
   std::vector<Address> supernode_addresses;
   bool is_directory_up = true;
+  bool has_hints = true;
+  bool are_witnesses_up = false;
   int hint_request_count = 0;
+  int permit_request_count = 0;
+  int witness_request_count = 0;
 };
 
 /// Drops one traffic class, as a full uplink does with a class that overflows.
@@ -209,7 +214,8 @@ struct CallClient final : CallNode,
                           overlay::DirectoryService,
                           overlay::AttachmentService,
                           overlay::LocationService,
-                          overlay::ContactService {
+                          overlay::ContactService,
+                          overlay::WitnessService {
   CallClient(CallWorld& world, const Address& address, const std::string& name)
       : CallNode(world, address), name(name), user(crypto::derive_user_id(name)) {}
 
@@ -250,12 +256,12 @@ struct CallClient final : CallNode,
 
   template <typename Value>
   void complete_later(const overlay::Callback<Value>& callback,
-                      const std::type_identity_t<Result<Value>>& result) {
+                      const std::type_identity_t<Result<Value>>& result, int round_trip_count = 1) {
     world.complete_later<Value>(
         [callback, lag = clock_lag](TimePoint now, Result<Value> value) {
           callback(now - lag, std::move(value));
         },
-        result, service_rtt);
+        result, round_trip_count * service_rtt.value_or(2 * world.network.one_way_delay));
   }
 
   void handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram) override {
@@ -283,6 +289,7 @@ struct CallClient final : CallNode,
 
   void request_permit(TimePoint now, const link::SessionId& caller,
                       overlay::Callback<overlay::RingPermit> callback) override {
+    ++world.permit_request_count;
     Result<overlay::RingPermit> result =
         overlay::RingPermit{now + permit_lifetime, now.time_since_epoch()};
     if (!world.is_directory_up) {
@@ -298,11 +305,29 @@ struct CallClient final : CallNode,
     complete_later(callback, result);
   }
 
+  void request_permit(TimePoint now, const link::SessionId& caller, const link::SessionId& callee,
+                      std::uint32_t, overlay::Callback<overlay::WitnessPermit> callback) override {
+    ++world.witness_request_count;
+    Result<overlay::WitnessPermit> result = overlay::WitnessPermit{now + witness::permit_lifetime};
+    if (!world.are_witnesses_up) {
+      result = make_error(ErrorCode::unavailable, {});
+    } else if (world.directory_locations[user].epoch != callee.epoch) {
+      result = make_error(ErrorCode::superseded, {});
+    } else if (world.directory_locations[caller.user].epoch != caller.epoch) {
+      result = make_error(ErrorCode::cancelled, {});
+    }
+    complete_later(callback, result, 2);
+  }
+  void confirm_ticket(TimePoint, const crypto::Ticket&, std::uint32_t,
+                      overlay::Callback<>) override {}
+
   void fetch_location_hint(TimePoint, UserId target,
                            overlay::Callback<overlay::Location> callback) override {
     ++world.hint_request_count;
     Result<overlay::Location> result = make_error(ErrorCode::unknown_user, {});
-    if (world.blocked_callers.contains(user)) {
+    if (!world.has_hints) {
+      result = make_error(ErrorCode::unavailable, {});
+    } else if (world.blocked_callers.contains(user)) {
       result = make_error(ErrorCode::blocked, {});
     } else if (world.directory_locations.contains(target)) {
       result = world.directory_locations[target];
@@ -329,6 +354,13 @@ struct CallClient final : CallNode,
 
   bool may_be_blocked(UserId caller) const override {
     return !has_block_list || world.blocked_callers.contains(caller);
+  }
+  overlay::StoredBlock find_stored_block(UserId caller) const override {
+    using enum overlay::StoredBlock::State;
+    if (stored_blocks.contains(caller)) {
+      return {present};
+    }
+    return {may_be_blocked(caller) ? unknown : absent};
   }
   Duration read_wall_clock_offset() override { return wall_clock_offset; }
 
@@ -364,6 +396,7 @@ struct CallClient final : CallNode,
   std::optional<overlay::SessionInfo> session;
   bool has_started_sign_in = false;
   bool has_block_list = true;
+  std::set<UserId> stored_blocks;
   /// To the directory and the index, if it differs from the network's.
   std::optional<Duration> service_rtt;
   Duration wall_clock_offset{};
@@ -373,7 +406,7 @@ struct CallClient final : CallNode,
   std::optional<UserId> call_party;
   std::uint64_t command_count = 0;
   link::Port port{links, link::Channel::attachment_client, *this};
-  peer::CallManager manager{context, *this, *this, *this, *this};
+  peer::CallManager manager{context, *this, *this, *this, *this, *this};
 };
 
 }  // namespace cedarline::test

@@ -360,6 +360,10 @@ void Attachments::mark_overdue(TimePoint now, Attachment& entry) {
   entry.overdue_time = no_deadline;
   entry.is_overdue = true;
   silent_request_count_ += is_disconnected() ? 0 : 1;
+  // If the whole pool has failed, only candidates answer. They get about every second attempt.
+  is_candidate_due_ =
+      entries_.count_entries(&Attachment::is_healthy) == 0 &&
+      (is_candidate_due_ || entry.is_confirmed() || context_.random.draw_bernoulli(0.5));
   // An attempt at a dead supernode loads nobody, so the first pass over the cache is not paced.
   if (!entry.is_confirmed() && context_.config.policy.jittered_backoff &&
       entries_.count_entries(&Attachment::is_healthy) == 0 &&
@@ -435,11 +439,16 @@ TimePoint Attachments::search_supernodes(TimePoint now) {
     if (search_time > now) {
       return search_time;
     }
+    const bool is_detached = entries_.count_entries(&Attachment::is_healthy) == 0;
+    const auto candidate = std::exchange(is_candidate_due_, false) && is_detached
+                               ? cache_.select_candidate(held)
+                               : std::nullopt;
     // After a sign-in the cache starts with the location hint, which the directory has spread.
     const Address first = *cache_.select_supernode(now, held, false);
     const bool is_hinted = (published_.empty() || entries_.count_locatable_entries(now) == 0) &&
                            std::ranges::count(entries_.location_hint, first) > 0;
-    entries_.add_entry({.address = is_hinted ? first : *cache_.select_supernode(now, held, true),
+    entries_.add_entry({.address = candidate.value_or(
+                            is_hinted ? first : *cache_.select_supernode(now, held, true)),
                         .is_primary_requested = is_for_primary,
                         .keepalive_time = now});
     next_search_time_ = now + draw_search_delay();
@@ -467,12 +476,15 @@ Duration Attachments::draw_search_delay() {
 }
 
 void Attachments::remove_entry(TimePoint now, Address address, Duration retry_delay) {
-  if (const Attachment* entry = entries_.find_entry(address);
-      entry != nullptr && entry->is_confirmed() && entry->is_overdue) {
+  const Attachment* entry = entries_.find_entry(address);
+  const bool has_served = entry != nullptr && entry->is_confirmed();
+  if (has_served && entry->is_overdue) {
     directory_fallback_.count_failed_attachment();
   }
   entries_.erase_entry(address);
-  cache_.add_supernodes(now, {&address, 1});
+  if (has_served || std::ranges::count(cache_.get_candidates(), address) == 0) {
+    cache_.add_supernodes(now, {&address, 1});
+  }
   cache_.defer_supernode(address, now + retry_delay);
 }
 

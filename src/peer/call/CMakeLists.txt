@@ -1,1 +1,1 @@
-cedarline_add_library(cedarline_call cedarline_overlay cedarline_call_protocol)
+cedarline_add_library(cedarline_call cedarline_overlay cedarline_call_protocol cedarline_witness_protocol)

@@ -6,7 +6,7 @@
 #include <memory>
 
 #include "link/link_table.hpp"
-#include "overlay/services.hpp"
+#include "overlay/witness_service.hpp"
 #include "peer/call/call_timers.hpp"
 #include "protocol/call/handshake.hpp"
 
@@ -56,7 +56,10 @@ struct CallContext {
   overlay::AttachmentService& attachments;
   overlay::LocationService& locations;
   overlay::ContactService& contacts;
+  overlay::WitnessService& witnesses;
   link::Port& port;
+  /// As the attachments report it.
+  bool is_directory_silent = false;
   /// The one call that is being dialled, is ringing or is connected; or null.
   Call* active_call = nullptr;
   TimePoint update_time = no_deadline;

@@ -21,9 +21,10 @@ constexpr std::size_t calls_max = 2 * setups_max;
 
 CallManager::CallManager(overlay::Context& context, overlay::DirectoryService& directory,
                          overlay::AttachmentService& attachments,
-                         overlay::LocationService& locations, overlay::ContactService& contacts)
+                         overlay::LocationService& locations, overlay::ContactService& contacts,
+                         overlay::WitnessService& witnesses)
     : port_(context.links, link::Channel::call_client, *this),
-      context_{context, directory, attachments, locations, contacts, port_} {}
+      context_{context, directory, attachments, locations, contacts, witnesses, port_} {}
 
 CallManager::~CallManager() = default;
 
@@ -237,6 +238,11 @@ IncomingCall* CallManager::accept_invite(TimePoint now, ByteView payload,
   }
   // This ends a call with an older session of the caller, who would otherwise find the line busy.
   peer.broadcast.handle_session_seen(now, overlay::SeenSession(invite->ticket.claims));
+  // The caller then fails as if this user were offline, and the directory's hint says `blocked`.
+  if (context_.contacts.find_stored_block(invite->ticket.claims.user).state ==
+      overlay::StoredBlock::State::present) {
+    return nullptr;
+  }
   OutgoingCall* dial = find_dial(context_, invite->ticket.claims.user);
   if (dial != nullptr) {
     dial->set_callee_supernodes(invite->attachments);

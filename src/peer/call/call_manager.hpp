@@ -21,7 +21,7 @@ class CallManager final : public overlay::Component, private link::Handler {
  public:
   CallManager(overlay::Context& context, overlay::DirectoryService& directory,
               overlay::AttachmentService& attachments, overlay::LocationService& locations,
-              overlay::ContactService& contacts);
+              overlay::ContactService& contacts, overlay::WitnessService& witnesses);
   ~CallManager() override;
 
   /// Takes call, answer, reject and hang_up. `command.user` is normalized.
@@ -43,6 +43,9 @@ class CallManager final : public overlay::Component, private link::Handler {
   void handle_session_seen(TimePoint now, const overlay::SeenSession& session) override;
   void handle_presence_key_missing(TimePoint now, UserId contact) override {
     key_exchange_.request_key(now, contact);
+  }
+  void handle_notice_route_changed(TimePoint /*now*/, const overlay::NoticeRoute& route) override {
+    context_.is_directory_silent = route.state == overlay::NoticeRoute::State::directory_silent;
   }
   void handle_timeout(TimePoint now) override { update_calls(now); }
   TimePoint poll_timeout() const override { return context_.update_time; }

@@ -84,7 +84,7 @@ void IncomingCall::answer_call(TimePoint now, CommandId id) {
   }
   answer_command_ = id;
   answer_time_ = now;
-  permits_.require_fresh_permit();
+  permits_.require_fresh_permit(now);
   connection->announce_answer(permits_.get_answer_deadline());
   context.peer.observer.handle_trace(overlay::CallAnswered{get_id()});
 }
@@ -160,7 +160,7 @@ void IncomingCall::update_setup(Schedule& schedule) {
   const TimePoint now = schedule.now;
   OutgoingCall* dial = find_dial(context, remote_session.user);
   if (dial != nullptr && !std::exchange(has_crossed_dial_, true)) {
-    permits_.require_fresh_permit();
+    permits_.require_fresh_permit(now);
   }
   if (has_crossed_dial_ ? context.active_call != dial : is_busy_for(context, remote_session)) {
     // A blocked caller must not learn that the user is in a call.
@@ -186,10 +186,11 @@ void IncomingCall::update_setup(Schedule& schedule) {
 
 // No replay can produce the caller's first packet. Without it, the date proves that the invite is
 // recent and for this session, and is_new_ that the session has not seen it (models/invites.pml).
-bool IncomingCall::is_fresh() const {
-  const Duration log_time = permits_.get_permit().log_time;
-  const bool is_recent = invite_log_time_ && *invite_log_time_ >= log_time - call::invite_age_max &&
-                         *invite_log_time_ <= log_time + call::invite_age_max;
+bool IncomingCall::is_fresh(TimePoint now) const {
+  const std::optional<Duration> log_time = permits_.get_log_time(now);
+  const bool is_recent = invite_log_time_ && log_time &&
+                         *invite_log_time_ >= *log_time - call::invite_age_max &&
+                         *invite_log_time_ <= *log_time + call::invite_age_max;
   return connection->is_confirmed() || (is_new_ && is_recent);
 }
 
@@ -204,7 +205,7 @@ bool IncomingCall::can_notify_caller(TimePoint now) const {
 // The user may answer at once and must then be heard, so the ring waits for a media path for as
 // long as its own deadline allows.
 bool IncomingCall::is_ring_due(Schedule& schedule) const {
-  return schedule.now < permits_.get_ring_start_limit() && is_fresh() &&
+  return schedule.now < permits_.get_ring_start_limit() && is_fresh(schedule.now) &&
          can_notify_caller(schedule.now) &&
          (connection->is_ready_for_audio(schedule) ||
           (schedule.is_due(dial_time_ + ring_delay_max) && !connection->is_refused_by_relays()));

@@ -57,7 +57,7 @@ class IncomingCall final : public Call {
   bool is_answer_confirmed(Schedule& schedule) const;
   void update_setup(Schedule& schedule);
   bool is_of_current_session() const;
-  bool is_fresh() const;
+  bool is_fresh(TimePoint now) const;
   bool can_notify_caller(TimePoint now) const;
   bool is_ring_due(Schedule& schedule) const;
   void announce_ring(TimePoint now);

@@ -14,7 +14,7 @@ std::string describe_cause(CallFailureCause cause, const std::string& user) {
     case CallFailureCause::callee_offline:
       return user + " is offline";
     case CallFailureCause::directory_unavailable:
-      return "the directory, which must permit the ring, did not answer";
+      return "neither the directory nor its witnesses permitted the ring in time";
     case CallFailureCause::no_supernode:
       return "no supernode has accepted this peer";
     case CallFailureCause::no_media_path:
@@ -251,18 +251,23 @@ Error OutgoingCall::describe_failure(EndCause cause) const {
           retry_after, failure_cause};
 }
 
-// The callee's state counts only once the directory has answered, which refuses a blocked caller.
+// A callee does not reply to a caller that it blocks. Without the directory, which would say so,
+// the cause must then not show whether the callee is online.
 CallFailureCause OutgoingCall::find_failure_cause() const {
   const UserLocator& locator = signals_.get_locator();
-  if (locator.is_directory_silent()) {
-    return CallFailureCause::directory_unavailable;
-  }
   if (reply_.empty() && context.attachments.get_attachments().empty()) {
     return CallFailureCause::no_supernode;
   }
   if (!reply_.empty()) {
-    return connection != nullptr && !connection->has_media_path() ? CallFailureCause::no_media_path
-                                                                  : CallFailureCause::timeout;
+    if (connection != nullptr && !connection->has_media_path()) {
+      return CallFailureCause::no_media_path;
+    }
+    return locator.is_directory_silent() ? CallFailureCause::directory_unavailable
+                                         : CallFailureCause::timeout;
+  }
+  if (locator.is_directory_silent()) {
+    return locator.is_user_listed().has_value() ? CallFailureCause::callee_offline
+                                                : CallFailureCause::timeout;
   }
   const bool has_no_session =
       locator.get_hint().log_time != Duration{} && locator.get_hint().supernodes.empty();

@@ -1,59 +1,146 @@
 #include "peer/call/permit_renewer.hpp"
 
+#include "protocol/witness/constants.hpp"
+
 namespace cedarline::peer {
 namespace {
 
 /// The requests that are sent while one permit is held. The ring outlasts the loss of all but one,
 /// as during the election of a new directory leader.
 constexpr int renewals_per_permit = 4;
+/// Beyond a round trip, what a permit of either source normally takes at most.
+constexpr Duration permit_delay_max = 300ms;
+constexpr Duration witness_retry_delay = 500ms;
 
 }  // namespace
 
-Duration PermitRenewer::get_interval() const {
-  const RttEstimator& rtt = rtt_.has_sample() ? rtt_ : context_.get_typical_rtt();
-  return std::max((permit_lifetime - rtt.get_rtt()) / renewals_per_permit, hedge_interval_min);
-}
-
-TimePoint PermitRenewer::get_expiry() const {
-  const Duration step = context_.peer.observer.read_wall_clock_offset() - wall_clock_offset_;
-  return has_permit() ? permit_.expiry - std::max(step, Duration{}) : never;
+TimePoint PermitRenewer::get_expiry(const Source& source) const {
+  if (source.expiry == never) {
+    return never;
+  }
+  const Duration step = context_.peer.observer.read_wall_clock_offset() - source.wall_clock_offset;
+  return source.expiry - std::max(step, Duration{});
 }
 
 TimePoint PermitRenewer::get_ring_start_limit() const {
   return has_permit() ? get_expiry() - permit_lifetime / renewals_per_permit : never;
 }
 
+// While the witnesses carry the ring, a request only gives the directory the chance to refuse.
+Duration PermitRenewer::get_directory_interval(TimePoint now) const {
+  if (get_expiry(directory_) <= now && now + permit_lifetime < get_expiry(witnesses_)) {
+    return permit_lifetime / 2;
+  }
+  const RttEstimator& rtt = rtt_.has_sample() ? rtt_ : context_.get_typical_rtt();
+  return std::max((permit_lifetime - rtt.get_rtt()) / renewals_per_permit, hedge_interval_min);
+}
+
+TimePoint PermitRenewer::get_witness_request_time() const {
+  const Duration rtt = context_.get_typical_rtt().get_rtt();
+  // The witnesses take two round trips, and so does an answer with the caller's acceptance.
+  const Duration margin = std::max(2 * rtt + permit_delay_max, permit_lifetime / 2);
+  if (!has_fresh_permit()) {
+    const bool is_directory_failing =
+        context_.is_directory_silent || (has_permit() && get_expiry(directory_) <= demand_time_);
+    return is_directory_failing
+               ? demand_time_
+               : demand_time_ + std::min(rtt + permit_delay_max, permit_lifetime - margin);
+  }
+  const auto subtract = [this](const Source& source, Duration duration) {
+    return source.expiry == never ? never : get_expiry(source) - duration;
+  };
+  return std::max(subtract(directory_, margin),
+                  subtract(witnesses_, witness::permit_lifetime - witness::permit_renewal_age));
+}
+
 void PermitRenewer::renew_permit(Schedule& schedule, Duration dial_age) {
-  if (request_count_ >= first_fresh_number_ && !schedule.is_due(request_time_ + get_interval())) {
+  demand_time_ = has_requested() ? demand_time_ : schedule.now;
+  ask_directory(schedule, dial_age);
+  ask_witnesses(schedule, dial_age);
+}
+
+const PermitRenewer::Request& PermitRenewer::start_request(TimePoint now, Duration dial_age,
+                                                           Source& source) {
+  return source.last_request = {++request_count_, now,
+                                context_.peer.observer.read_wall_clock_offset(), dial_age};
+}
+
+void PermitRenewer::ask_directory(Schedule& schedule, Duration dial_age) {
+  const TimePoint now = schedule.now;
+  const Duration interval = get_directory_interval(now);
+  const bool is_fresh = directory_.last_request.number < first_fresh_number_;
+  if (!is_fresh && !schedule.is_due(directory_.last_request.time + interval)) {
     return;
   }
-  request_time_ = schedule.now;
-  schedule.add_deadline(request_time_ + get_interval());
-  auto callback = callbacks_.wrap_callback(
-      std::bind_front(&PermitRenewer::handle_permit, this,
-                      Request{++request_count_, schedule.now,
-                              context_.peer.observer.read_wall_clock_offset(), dial_age}));
-  if (request_count_ == first_fresh_number_) {
-    context_.directory.request_urgent_permit(schedule.now, caller_, std::move(callback));
+  schedule.add_deadline(now + interval);
+  auto callback = callbacks_.wrap_callback(std::bind_front(
+      &PermitRenewer::handle_directory_result, this, start_request(now, dial_age, directory_)));
+  if (is_fresh && has_permit()) {
+    context_.directory.request_urgent_permit(now, caller_, std::move(callback));
   } else {
-    context_.directory.request_permit(schedule.now, caller_, std::move(callback));
+    context_.directory.request_permit(now, caller_, std::move(callback));
   }
 }
 
-void PermitRenewer::handle_permit(const Request& request, TimePoint now,
-                                  const Result<overlay::RingPermit>& permit) {
-  granted_number_ = permit ? std::max(granted_number_, request.number) : granted_number_;
-  if (permit && permit->expiry > permit_.expiry) {
-    rtt_.add_sample(now - request.time);
-    permit_ = *permit;
-    wall_clock_offset_ = request.wall_clock_offset;
-    answer_deadline_ = request.dial_age + (permit->expiry - request.time);
-  } else if (!permit && permit.error().code == ErrorCode::blocked) {
+void PermitRenewer::ask_witnesses(Schedule& schedule, Duration dial_age) {
+  const TimePoint now = schedule.now;
+  const bool is_fresh = witnesses_.last_request.number < first_fresh_number_;
+  if (!schedule.is_due(
+          std::max(get_witness_request_time(), is_fresh ? never : witness_retry_time_))) {
+    return;
+  }
+  const overlay::StoredBlock block = context_.contacts.find_stored_block(caller_.user);
+  if (block.state != overlay::StoredBlock::State::absent) {
+    return;
+  }
+  witness_retry_time_ = no_deadline;
+  const crypto::TicketClaims& claims = context_.directory.get_session()->ticket.claims;
+  context_.witnesses.request_permit(
+      now, caller_, {claims.user, claims.epoch}, block.list_version,
+      callbacks_.wrap_callback(std::bind_front(&PermitRenewer::handle_witness_result, this,
+                                               start_request(now, dial_age, witnesses_))));
+}
+
+bool PermitRenewer::add_permit(const Request& request, TimePoint expiry, Source& source) {
+  granted_number_ = std::max(granted_number_, request.number);
+  answer_deadline_ = std::max(answer_deadline_, request.dial_age + (expiry - request.time));
+  if (expiry <= source.expiry) {
+    return false;
+  }
+  source.expiry = expiry;
+  source.wall_clock_offset = request.wall_clock_offset;
+  return true;
+}
+
+void PermitRenewer::handle_directory_result(const Request& request, TimePoint now,
+                                            const Result<overlay::RingPermit>& permit) {
+  if (permit) {
+    if (add_permit(request, permit->expiry, directory_)) {
+      rtt_.add_sample(now - request.time);
+      log_time_ = permit->log_time;
+    }
+  } else if (permit.error().code == ErrorCode::blocked) {
     refusal_ = call::EndState::BLOCKED;
-  } else if (!permit && permit.error().code == ErrorCode::superseded) {
+  } else if (permit.error().code == ErrorCode::superseded) {
     refusal_ = call::EndState::SUPERSEDED;
-  } else if (!permit && permit.error().code == ErrorCode::cancelled) {
+  } else if (permit.error().code == ErrorCode::cancelled) {
     refusal_ = call::EndState::SIGNED_OUT;
+  }
+}
+
+void PermitRenewer::handle_witness_result(const Request& request, TimePoint now,
+                                          const Result<overlay::WitnessPermit>& permit) {
+  const std::optional<ErrorCode> error = permit ? std::nullopt : std::optional(permit.error().code);
+  if (request.number == witnesses_.last_request.number && error != ErrorCode::blocked) {
+    witness_retry_time_ = now + witness_retry_delay;
+  }
+  if (permit) {
+    add_permit(request, permit->expiry, witnesses_);
+  } else if (error == ErrorCode::superseded || error == ErrorCode::cancelled) {
+    refusal_ = refusal_.value_or(call::EndState::SUPERSEDED);
+  }
+  if (error == ErrorCode::superseded) {
+    context_.peer.broadcast.handle_takeover_claimed(now);
   }
 }
 

@@ -4,8 +4,12 @@
 
 namespace cedarline::peer {
 
-/// Requests the ring permits of one incoming call. Requests are pipelined: none waits for the
-/// answer to the one before, because a permit's lifetime runs from its request.
+/// Requests the ring permits of one incoming call.
+///
+/// It always asks the directory, whose refusal is final. Those requests are pipelined: none waits
+/// for the answer to the one before, because a permit's lifetime runs from its request. It also
+/// asks the witnesses while the directory's permits are overdue. They know no blocks, so their
+/// permit needs the stored block list.
 class PermitRenewer {
  public:
   PermitRenewer(CallContext& context, const link::SessionId& caller)
@@ -17,47 +21,72 @@ class PermitRenewer {
 
   /// Asks for a permit whose request follows this call. No clock is needed to trust that one, so a
   /// pause of the machine cannot hide an earlier takeover.
-  void require_fresh_permit() { first_fresh_number_ = request_count_ + 1; }
+  void require_fresh_permit(TimePoint now) {
+    first_fresh_number_ = request_count_ + 1;
+    demand_time_ = now;
+  }
   bool has_fresh_permit() const { return granted_number_ >= first_fresh_number_; }
 
-  bool has_requested() const { return request_time_ != never; }
-  /// Returns the permit that expires last; its expiry is `never` before the first.
-  const overlay::RingPermit& get_permit() const { return permit_; }
-  bool has_permit() const { return permit_.expiry != never; }
-  /// Returns the permit's expiry, brought forward by the time that only the wall clock has counted
-  /// since its request, as in a pause of a virtual machine.
-  TimePoint get_expiry() const;
+  bool has_requested() const { return request_count_ > 0; }
+  bool has_permit() const { return granted_number_ > 0; }
+  /// Returns when the last permit expires, or `never` before the first.
+  TimePoint get_expiry() const { return std::max(get_expiry(directory_), get_expiry(witnesses_)); }
   /// Returns until when the permit lasts for the longest interval between renewals.
   TimePoint get_ring_start_limit() const;
   /// Returns a time on the DialClock before which the permit does not expire.
   Duration get_answer_deadline() const { return answer_deadline_; }
+  /// Returns the log time in the directory's permit, while that is valid.
+  std::optional<Duration> get_log_time(TimePoint now) const {
+    return now < get_expiry(directory_) ? std::optional(log_time_) : std::nullopt;
+  }
   std::optional<EndCause> get_refusal() const { return refusal_; }
 
  private:
   struct Request {
+    /// From 1, across both sources.
     std::uint32_t number = 0;
-    TimePoint time;
+    TimePoint time = never;
     Duration wall_clock_offset{};
     Duration dial_age{};
   };
 
-  Duration get_interval() const;
-  void handle_permit(const Request& request, TimePoint now,
-                     const Result<overlay::RingPermit>& permit);
+  struct Source {
+    Request last_request;
+    /// Of the permit that expires last, and when that was requested.
+    TimePoint expiry = never;
+    Duration wall_clock_offset{};
+  };
+
+  /// Brings the expiry forward by the time that only the wall clock has counted since the request,
+  /// as in a pause of a virtual machine.
+  TimePoint get_expiry(const Source& source) const;
+  Duration get_directory_interval(TimePoint now) const;
+  TimePoint get_witness_request_time() const;
+  const Request& start_request(TimePoint now, Duration dial_age, Source& source);
+  void ask_directory(Schedule& schedule, Duration dial_age);
+  void ask_witnesses(Schedule& schedule, Duration dial_age);
+  /// Returns whether the permit outlasts the previous one of `source`.
+  bool add_permit(const Request& request, TimePoint expiry, Source& source);
+  void handle_directory_result(const Request& request, TimePoint now,
+                               const Result<overlay::RingPermit>& permit);
+  void handle_witness_result(const Request& request, TimePoint now,
+                             const Result<overlay::WitnessPermit>& permit);
 
   CallContext& context_;
   CallbackScope callbacks_;
   link::SessionId caller_;
-  /// From a request to its permit, which includes the directory's commit.
+  Source directory_;
+  Source witnesses_;
+  /// From a request to the directory's permit, which includes the commit.
   RttEstimator rtt_;
-  TimePoint request_time_ = never;
-  /// Requests are numbered from 1.
+  /// Of the first request, or of require_fresh_permit.
+  TimePoint demand_time_ = never;
+  /// no_deadline while a request is open, or the witnesses have found the block list outdated.
+  TimePoint witness_retry_time_ = never;
   std::uint32_t request_count_ = 0;
   std::uint32_t granted_number_ = 0;
-  std::uint32_t first_fresh_number_ = 0;
-  overlay::RingPermit permit_{never};
-  /// When permit_ was requested.
-  Duration wall_clock_offset_{};
+  std::uint32_t first_fresh_number_ = 1;
+  Duration log_time_{};
   Duration answer_deadline_{};
   std::optional<EndCause> refusal_;
 };

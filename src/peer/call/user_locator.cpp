@@ -19,8 +19,9 @@ constexpr std::size_t forwarders_max = 2;
 void UserLocator::locate_user(Schedule& schedule, TimePoint start_time, bool may_be_starting) {
   const bool uses_hints = context_.peer.config.policy.location_hints;
   if (try_start_lookup(schedule, index_, start_time,
-                       uses_hints && index_answer_time_ != never ? answered_index_interval
-                                                                 : lookup_interval_min)) {
+                       uses_hints && !context_.is_directory_silent && index_answer_time_ != never
+                           ? answered_index_interval
+                           : lookup_interval_min)) {
     context_.locations.find_user(
         schedule.now, user_,
         callbacks_.wrap_callback(std::bind_front(&UserLocator::handle_index_result, this)));

@@ -96,8 +96,8 @@ void ContactBook::update_contact(const ContactTable::Header& header, UserId user
 
 void ContactBook::add_unconfirmed_change(CommandKind kind, UserId user) {
   if (!has_unconfirmed_change(kind, user)) {
-    contacts_ =
-        std::make_shared<const ContactTable>(contacts_->copy_with_unconfirmed_change({user, kind}));
+    contacts_ = std::make_shared<const ContactTable>(
+        contacts_->copy_with_unconfirmed_changes(kind, {&user, 1}));
   }
 }
 

@@ -6,6 +6,8 @@ namespace {
 /// Coalesces the writes that no command waits for.
 constexpr Duration store_delay = 1s;
 constexpr Duration failed_store_delay = 30s;
+/// After it, a block is sent although it is not stored.
+constexpr Duration block_store_timeout = 1s;
 
 }  // namespace
 
@@ -20,25 +22,65 @@ void ContactCache::reply_once_stored(TimePoint now, CommandId id, TimePoint comm
   schedule_immediate_store(now);
 }
 
+void ContactCache::open_block(TimePoint now, UserId user,
+                              std::function<void(TimePoint now)> release) {
+  open_blocks_.get_mutable().push_back(user);
+  waiting_.get_mutable().release = std::move(release);
+  schedule_immediate_store(now);
+}
+
+void ContactCache::close_block(TimePoint now, UserId user) {
+  std::vector<UserId>& users = open_blocks_.get_mutable();
+  users.erase(std::ranges::find(users, user));
+  open_blocks_.reset_if_empty();
+  schedule_store(now);
+}
+
+void ContactCache::set_blocks_outdated(TimePoint now, bool is_outdated) {
+  are_blocks_outdated_ = is_outdated;
+  if (is_outdated || !open_blocks_->empty()) {
+    schedule_immediate_store(now);
+  }
+}
+
+std::shared_ptr<const ContactTable> ContactCache::build_stored_table() const {
+  const ContactTable& table = *book_.get_table();
+  if (are_blocks_outdated_) {
+    return std::make_shared<const ContactTable>(
+        table.copy_with_blocked_users(table.get_header(), {}));
+  }
+  return open_blocks_->empty()
+             ? book_.get_table()
+             : std::make_shared<const ContactTable>(
+                   table.copy_with_unconfirmed_changes(CommandKind::block_user, *open_blocks_));
+}
+
 void ContactCache::flush_changes(TimePoint now) {
   if (std::exchange(store_time_, no_deadline) == no_deadline) {
     return;
   }
   WaitingCommands commands = *waiting_;
   waiting_.reset();
-  commands.deadline = std::min(commands.deadline, now + reply_deadline);
+  commands.deadline =
+      std::min(commands.deadline, now + (commands.release ? block_store_timeout : reply_deadline));
   if (!book_.has_list()) {
     handle_failure(now, commands);  // A stored copy may exist that could not be read.
+    if (commands.release) {
+      commands.release(now);
+    }
     return;
   }
   context_.state_store.commit_shared_record(
-      now, overlay::StateKey::contacts, book_.get_table(), commands.deadline,
+      now, overlay::StateKey::contacts, build_stored_table(), commands.deadline,
       [this, commands](TimePoint time, const Result<>& result) {
         if (result) {
           send_replies(commands.ids);
         } else {
           store_time_ = std::min(store_time_, time + failed_store_delay);
           handle_failure(time, commands);
+        }
+        if (commands.release) {
+          commands.release(time);
         }
       });
 }

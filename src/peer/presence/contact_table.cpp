@@ -183,9 +183,12 @@ ContactTable ContactTable::copy_with_blocked_users(const Header& header,
   return table;
 }
 
-ContactTable ContactTable::copy_with_unconfirmed_change(const UnconfirmedChange& change) const {
+ContactTable ContactTable::copy_with_unconfirmed_changes(CommandKind kind,
+                                                         std::span<const UserId> users) const {
   ContactTable table = *this;
-  table.unconfirmed_changes_.push_back(change);
+  for (const UserId user : users) {
+    table.unconfirmed_changes_.push_back({user, kind});
+  }
   return table;
 }
 

@@ -59,6 +59,7 @@ void ListSynchronizer::start_session(TimePoint now, const overlay::SessionInfo& 
                            has_granted_lists(session))
           ? std::optional(OwnAccess{header.epoch_floor, header.list_version, header.own_key})
           : std::nullopt);
+  cache_.set_blocks_outdated(now, book_.has_list() && !is_book_current());
   may_lack_change_ = !is_book_current() || book_.has_unconfirmed_changes();
   if (book_.has_unconfirmed_changes()) {
     own_record_.draw_local_key(now, context_.random);
@@ -80,6 +81,7 @@ void ListSynchronizer::handle_grant(TimePoint now, const overlay::SessionInfo& s
     connection_.mark_record_changed(now);
   }
   if (!is_book_current()) {
+    cache_.set_blocks_outdated(now, book_.has_list());
     may_lack_change_ = true;
     if (!is_reading_list_) {
       schedule_list_read(now);
@@ -194,11 +196,17 @@ void ListSynchronizer::send_list_reply(CommandId id,
 void ListSynchronizer::change_list(TimePoint now, CommandId id, CommandKind kind,
                                    const std::string& user_name) {
   ++open_change_count_;
+  if (kind == CommandKind::block_user) {
+    cache_.open_block(now, crypto::derive_user_id(user_name), directory_.hold_requests());
+  }
   directory_.change_list(
       now, kind, user_name,
       [this, id, kind, user_name, deadline = context_.get_command_deadline(now),
        generation = generation_](TimePoint time, const Result<overlay::ListChangeResult>& result) {
         --open_change_count_;
+        if (kind == CommandKind::block_user) {
+          cache_.close_block(time, crypto::derive_user_id(user_name));
+        }
         if (result) {
           if (generation == generation_) {
             handle_change_result(time, kind, user_name, *result);
@@ -243,6 +251,19 @@ void ListSynchronizer::handle_change_result(TimePoint now, CommandKind kind,
     connection_.mark_subscription_changed(now, crypto::derive_user_id(user_name));
   }
   check_time_ = now;
+  if (kind == CommandKind::block_user) {
+    context_.broadcast.handle_change(now, overlay::Change::user_blocked);
+  }
+}
+
+overlay::StoredBlock ListSynchronizer::find_stored_block(UserId user) const {
+  using enum overlay::StoredBlock::State;
+  if (!is_book_current() || cache_.is_block_open(user) ||
+      book_.has_unconfirmed_change(CommandKind::block_user, user) ||
+      book_.has_unconfirmed_change(CommandKind::unblock_user, user)) {
+    return {};
+  }
+  return {book_.is_blocked(user) ? present : absent, book_.get_header().list_version};
 }
 
 void ListSynchronizer::set_own_access(TimePoint now, const OwnAccess& access) {
@@ -276,6 +297,7 @@ void ListSynchronizer::handle_list(TimePoint now, overlay::ContactList list) {
   }
   const std::vector<UserId> old_users = book_.list_users();
   book_.replace_list(now, std::move(list));
+  cache_.set_blocks_outdated(now, false);
   std::vector<UserId> changed_users;
   std::ranges::set_symmetric_difference(old_users, book_.list_users(),
                                         std::back_inserter(changed_users));

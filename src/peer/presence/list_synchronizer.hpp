@@ -40,6 +40,7 @@ class ListSynchronizer {
 
   /// Returns whether the book holds the lists that the directory has reported last.
   bool is_book_current() const;
+  overlay::StoredBlock find_stored_block(UserId user) const;
   /// Returns whether the directory may hold a change that the book lacks.
   bool has_unread_changes() const {
     return !is_book_current() || is_reading_list_ || list_read_time_ != no_deadline ||

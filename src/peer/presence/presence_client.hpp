@@ -36,7 +36,11 @@ class PresenceClient final : public overlay::Component,
                  overlay::Callback<overlay::Location> callback) override;
   void set_call_party(TimePoint now, std::optional<UserId> user) override;
 
+  std::uint32_t get_list_version() const { return book_.get_header().list_version; }
   bool may_be_blocked(UserId user) const override;
+  overlay::StoredBlock find_stored_block(UserId user) const override {
+    return synchronizer_.find_stored_block(user);
+  }
   bool try_admit_caller(TimePoint now, UserId caller) override;
   overlay::KeyQuery build_key_query(UserId contact) const override {
     return book_.build_key_query(contact);

@@ -32,9 +32,17 @@ void RequestQueue::add_entry(TimePoint now, Entry entry) {
   }
   earliest_deadline_ =
       std::min(waiting_.empty() ? no_deadline : earliest_deadline_, entry.deadline);
+  entry.hold_count = hold_count_;
   waiting_.push_back(std::move(entry));
   settlement_time_ = no_deadline;
   send_next_request(now);
+}
+
+std::function<void(TimePoint now)> RequestQueue::hold_requests() {
+  return [this, count = ++hold_count_](TimePoint now) {
+    released_count_ = std::max(released_count_, count);
+    send_next_request(now);
+  };
 }
 
 void RequestQueue::discard_requests(TimePoint now, ErrorCode cause) {
@@ -111,6 +119,7 @@ void RequestQueue::send_next_request(TimePoint now) {
     return;
   }
   while (!waiting_.empty() && waiting_.front().deadline > now &&
+         waiting_.front().hold_count <= released_count_ &&
          can_join_batch(waiting_.front().request)) {
     batch_.splice(batch_.end(), waiting_, waiting_.begin());
   }

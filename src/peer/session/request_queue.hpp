@@ -27,6 +27,9 @@ class RequestQueue {
   void add_task(TimePoint now, Task task, TimePoint deadline, DirectoryResponseCallback callback);
   void complete_request(TimePoint now, const Result<directory::proto::Response>& result);
 
+  /// See DirectoryService::hold_requests.
+  std::function<void(TimePoint now)> hold_requests();
+
   /// Call when SessionChannel::is_session_pending has become false.
   void send_next_request(TimePoint now);
 
@@ -47,6 +50,8 @@ class RequestQueue {
     Task task;
     TimePoint deadline;
     DirectoryResponseCallback callback;
+    /// The number of holds that precede it.
+    std::uint32_t hold_count = 0;
   };
 
   void add_entry(TimePoint now, Entry entry);
@@ -72,6 +77,9 @@ class RequestQueue {
   /// Of the next empty write, after one has failed.
   TimePoint settlement_time_ = no_deadline;
   std::uint32_t settlement_failure_count_ = 0;
+  std::uint32_t hold_count_ = 0;
+  /// A release also ends the earlier holds.
+  std::uint32_t released_count_ = 0;
   bool is_settling_ = false;
   /// The latest list change has shown that no batch can reach the limit of a list.
   bool has_free_list_slots_ = false;

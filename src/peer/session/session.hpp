@@ -120,6 +120,7 @@ class Session final : public overlay::Component,
                                         overlay::Callback<overlay::ContactList> callback) override;
   void fetch_contact_access(TimePoint now, UserId contact, std::uint32_t key_version,
                             overlay::Callback<overlay::ContactAccess> callback) override;
+  std::function<void(TimePoint now)> hold_requests() override { return queue_.hold_requests(); }
   void change_list(TimePoint now, CommandKind kind, const std::string& user_name,
                    overlay::Callback<overlay::ListChangeResult> callback) override;
 

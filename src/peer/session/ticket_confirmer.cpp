@@ -7,6 +7,8 @@ namespace {
 
 /// A distant directory grants a resume within this time, unless it must wait for a slot.
 constexpr Duration resume_overdue_delay = 700ms;
+/// The list is stored by then, and a series of blocks shares one request.
+constexpr Duration block_confirmation_delay = 1s;
 constexpr Backoff retry_backoff{.initial = 1s, .maximum = 30s};
 
 }  // namespace
@@ -25,6 +27,8 @@ void TicketConfirmer::handle_change(TimePoint now, overlay::Change change) {
              (change == signed_in || (change == session_resumed && request_time_ != no_deadline))) {
     // Nothing waits for the witnesses, so a storm's requests are spread.
     request_time_ = now + session_.draw_request_delay();
+  } else if (session != nullptr && change == user_blocked) {
+    request_time_ = std::min(request_time_, now + block_confirmation_delay);
   }
 }
 

@@ -6,7 +6,8 @@
 namespace cedarline::peer {
 
 /// Shows the witnesses the ticket of a resumed or restored session. They then refuse the device's
-/// earlier processes, and their answer confirms a session whose resume is overdue.
+/// earlier processes, and their answer confirms a session whose resume is overdue. After a block
+/// they learn the list's version, so that a rolled-back state directory cannot forget it.
 class TicketConfirmer final : public overlay::Component {
  public:
   using ListVersionSource = std::function<std::uint32_t()>;
