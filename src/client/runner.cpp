@@ -317,6 +317,13 @@ void Client::Runner::handle_trace(const overlay::Trace& trace) {
     media_path_ = *path;
   } else if (const auto* answer = std::get_if<overlay::CallAnswered>(&trace)) {
     start_audio(answer->call_id);
+  } else if (const auto* refusal = std::get_if<overlay::ServiceRefused>(&trace)) {
+    report_warning(refusal->cause == overlay::ServiceRefused::Cause::evicted
+                       ? "this peer stops serving for 10 minutes, because other supernodes' probes "
+                         "through it have failed"
+                       : fmt::format("this peer does not serve, because no datagram that the "
+                                     "directory sent to its advertised address {} has arrived",
+                                     options_.advertised_address));
   } else if (const auto* rate = std::get_if<overlay::AudioRateChanged>(&trace)) {
     if (voice_) {
       voice_->set_frame_size_max(rate->call_id, rate->frame_size_max);

@@ -9,6 +9,10 @@
 namespace cedarline::supernode {
 namespace {
 
+/// Each draws a token to the advertised address, so this many are not all lost.
+constexpr std::uint32_t unproven_reports_max = 5;
+/// It need not be secret: an accepted TCP connection is the evidence, and decides no promotion.
+constexpr std::uint64_t operator_dial_back_nonce = 1;
 /// The resolution of client timeouts, and the pace of a candidate during a shortage.
 constexpr Duration tick_interval = 1s;
 constexpr Duration idle_tick_interval = 5s;
@@ -148,6 +152,9 @@ void Supernode::handle_reachability_datagram(TimePoint now, const Endpoint& sour
     ++context_.drops.malformed;
   } else if (datagram->type == directory::ReachabilityType::address_challenge) {
     address_token_ = is_address_pending() ? datagram->token : address_token_;
+  } else if (is_operator_run() && source.protocol == Protocol::tcp_accepted &&
+             datagram->token == operator_dial_back_nonce) {
+    has_operator_dial_back_ = true;
   } else {
     const bool was_reachable = reachability_.is_reachable();
     reachability_.handle_dial_back(source, datagram->token);
@@ -487,18 +494,24 @@ void Supernode::report_role(TimePoint now) {
 }
 
 // Other supernodes may share a private network with this one, so theirs prove no reachability.
-std::uint32_t Supernode::count_ordinary_clients() const {
+void Supernode::describe_ordinary_clients(overlay::RoleReport& report) const {
   const ClientTable& clients = service_->get_host().get_clients();
   // With more clients than the view has entries twice over, the difference does not matter.
   if (clients.get_client_count() > 2 * PoolView::entries_max) {
-    return static_cast<std::uint32_t>(clients.get_client_count());
+    report.client_count = static_cast<std::uint32_t>(clients.get_client_count());
+    return;
   }
   const UserId own_user = directory_.get_session()->ticket.claims.user;
   const auto is_ordinary = [&](const ClientTable::Entry& entry) {
     return entry.client.session.user != own_user &&
            !gossip_.get_view().contains_address(entry.client.address);
   };
-  return static_cast<std::uint32_t>(clients.select_clients(is_ordinary).size());
+  for (const overlay::AttachedClient& client : clients.select_clients(is_ordinary)) {
+    ++report.client_count;
+    report.client_distance =
+        std::max(report.client_distance,
+                 directory::get_client_distance(gossip_.get_own_address(), client.address));
+  }
 }
 
 overlay::RoleReport Supernode::build_report(TimePoint now) const {
@@ -514,7 +527,10 @@ overlay::RoleReport Supernode::build_report(TimePoint now) const {
   const AttachmentHost& host = service_->get_host();
   report.primary_client_count = get_primary_client_count();
   report.free_slot_count = is_isolated() ? 0 : host.get_free_slot_count();
-  report.client_count = count_ordinary_clients();
+  describe_ordinary_clients(report);
+  if (is_operator_run() && report.client_count == 0 && !has_operator_dial_back_) {
+    report.dial_back_nonce = operator_dial_back_nonce;
+  }
   report.audit_result = auditor_.get_result();
   report.listing_queries = gossip_.select_listing_queries(now);
   return report;
@@ -523,6 +539,7 @@ overlay::RoleReport Supernode::build_report(TimePoint now) const {
 void Supernode::handle_address_change(TimePoint now, const Address& address) {
   const bool is_first_address = gossip_.get_own_address() == Address{};
   gossip_.set_own_address(address);
+  has_operator_dial_back_ = false;
   reachability_.set_own_address(address);
   // After a mass restart most dial-back partners are still down, so the last verdict stands.
   UptimeTracker& tracker = election_.get_uptime_tracker();
@@ -572,10 +589,17 @@ void Supernode::handle_sample(TimePoint now) {
     handle_address_change(now, sample.observed_address);
   }
   witness_host_->handle_sample(now, sample);
+  unproven_report_count_ = is_address_pending() ? unproven_report_count_ + 1 : 0;
+  if (unproven_report_count_ == unproven_reports_max) {
+    context_.observer.handle_trace(
+        overlay::ServiceRefused{overlay::ServiceRefused::Cause::unproven_address});
+  }
   if (!sample.is_evicted) {
     eviction_end_time_.reset();
   } else if (!eviction_end_time_) {
     eviction_end_time_ = now + directory::eviction_duration;
+    context_.observer.handle_trace(
+        overlay::ServiceRefused{overlay::ServiceRefused::Cause::evicted});
     tick_time_ = now;
   }
   if (sample.supernodes.empty()) {

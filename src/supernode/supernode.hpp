@@ -83,7 +83,7 @@ class Supernode final : public overlay::Component, private link::Handler {
   std::optional<Address> sample_roster_partner(TimePoint now);
   void report_role(TimePoint now);
   /// Both require a session.
-  std::uint32_t count_ordinary_clients() const;
+  void describe_ordinary_clients(overlay::RoleReport& report) const;
   overlay::RoleReport build_report(TimePoint now) const;
 
   void start_serving(TimePoint now);
@@ -145,6 +145,11 @@ class Supernode final : public overlay::Component, private link::Handler {
   /// Set from the directory's last answer. It ends by itself, in case no other arrives.
   std::optional<TimePoint> eviction_end_time_;
   std::uint64_t address_token_ = 0;
+  /// An operator-run supernode serves untested. Without clients, it asks for a dial-back until one
+  /// arrives.
+  bool has_operator_dial_back_ = false;
+  /// The directory's successive replies that have not accepted the advertised address.
+  std::uint32_t unproven_report_count_ = 0;
   Role role_ = Role::client;
   bool is_shutting_down_ = false;
 };

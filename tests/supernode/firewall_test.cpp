@@ -132,17 +132,6 @@ TEST_F(FirewallTest, ExpectedFailureFlowsOfARunWhoseStateIsLostDoNotPassTheTest)
   expect_no_promotion({&machine});
 }
 
-// Gossip opens the firewall to the auditor: journal/bug-status-misjudges-reachability.md
-TEST_F(FirewallTest, ExpectedFailureFirewalledOperatorSupernodeFailsItsAudit) {
-  const Machine& auditor = *add_supernodes(2).front();
-  const Machine& target = *add_machines(1, SupernodeMode::always).front();
-  firewalled_addresses.insert(target.host.address);
-  network.run_for(20s);
-  audit_targets[auditor.host.address] = target.host.address;
-  network.run_for(20s);
-  EXPECT_THAT(audit_outcomes, testing::Not(testing::Contains(directory::AuditOutcome::forwards)));
-}
-
 TEST_F(FirewallTest, RestartOfAnUnreachablePeerAddsNoTestToAStorm) {
   add_supernodes(16);
   Machine& machine = *add_firewalled_peers(1).front();

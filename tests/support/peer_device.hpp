@@ -51,6 +51,7 @@ class PeerDevice final : public Node,
   void send_audio(CallId call_id, ByteView frame) {
     peer_.send_audio(cluster_.network.now, call_id, frame);
   }
+  void set_advertised_address(const Address& address) { config_.advertised_address = address; }
   Status get_status() const { return peer_.get_status(); }
   bool has_event(EventKind kind) const {
     return std::ranges::count(events, kind, &Event::kind) > 0;
@@ -70,6 +71,7 @@ class PeerDevice final : public Node,
   TestNetwork::Host& host;
   Records records;
   std::vector<Event> events;
+  int service_refusal_count = 0;
 
  private:
   std::optional<Bytes> load_record(overlay::StateKey key) override { return records[key]; }
@@ -88,7 +90,9 @@ class PeerDevice final : public Node,
   void handle_reply(CommandId /*id*/, const Reply& reply) override { reply_ = reply; }
   void handle_event(const Event& event) override { events.push_back(event); }
   void handle_audio(CallId /*call_id*/, std::uint32_t /*sequence*/, ByteView /*frame*/) override {}
-  void handle_trace(const overlay::Trace& /*trace*/) override {}
+  void handle_trace(const overlay::Trace& trace) override {
+    service_refusal_count += std::holds_alternative<overlay::ServiceRefused>(trace) ? 1 : 0;
+  }
 
   DirectoryCluster& cluster_;
   overlay::PeerConfig config_;

@@ -52,6 +52,8 @@ proto::PoolMember RoleReportService::build_member(TimePoint now, UserId user, co
   copy.set_primary_client_count(report.primary_client_count());
   copy.set_free_slot_count(report.free_slot_count());
   copy.set_client_count(report.client_count());
+  copy.set_client_distance(report.client_distance());
+  copy.set_dial_back_nonce(report.dial_back_nonce() != 0 ? 1 : 0);
   if (report.witness_key().size() == sizeof(crypto::PublicKey)) {
     copy.set_witness_key(report.witness_key());
     copy.set_uplink_kbps(report.uplink_kbps());

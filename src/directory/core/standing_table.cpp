@@ -28,27 +28,34 @@ constexpr Duration complaint_delay = 8s;
 constexpr std::size_t complaint_count_min = 2;
 /// A supernode with this many clients is reachable, whoever cannot reach it.
 constexpr std::size_t complaints_max = 8;
+/// Several requests for a dial-back, which a replica may refuse, and the clients' search for
+/// standbys.
+constexpr Duration dial_back_timeout = 30s;
 
 }  // namespace
 
 Standing StandingTable::add_report(Duration time, const Address& supernode, bool is_established,
-                                   const Claims& claims) {
-  if (get_listing(time, supernode) == Listing::evicted) {
-    return Standing::evicted;
-  }
+                                   const Claims& claims, std::uint64_t pool_client_count) {
   const auto [position, is_new] = records_.try_emplace(supernode);
   Record& record = position->second;
   if (is_new || time - record.report_time > report_overdue_age) {
-    record = {.start_time = time, .round_time = time};
+    record = {.start_time = time, .round_time = time, .unsuspected_time = time};
   }
   record.report_time = time;
   record.is_established |= is_established;  // Another account may advertise the same address.
   if (evaluate_votes(time, record, claims)) {
-    records_.erase(position);
-    eviction_end_times_[supernode] = time + eviction_duration;
-    return Standing::evicted;
+    eviction_end_times_[supernode] = record.round_time = time + eviction_duration;
+    record.is_established = false;
   }
-  return evaluate_complaints(time, record, claims) ? Standing::unreachable : Standing::good;
+  // Gossip opens a stateful firewall to the auditors, and clients that attach elsewhere do not
+  // complain.
+  if (!claims.awaits_dial_back || claims.client_count > 0 ||
+      pool_client_count < complaint_count_min) {
+    record.unsuspected_time = time;
+  }
+  return {.is_evicted = get_listing(time, supernode) == Listing::evicted,
+          .is_unreachable = evaluate_complaints(time, supernode, record, claims) ||
+                            time - record.unsuspected_time > dial_back_timeout};
 }
 
 bool StandingTable::evaluate_votes(Duration time, Record& record, const Claims& claims) {
@@ -76,10 +83,12 @@ bool StandingTable::evaluate_votes(Duration time, Record& record, const Claims& 
   return failure_count >= failure_count_min && failure_count > 2 * success_count;
 }
 
-bool StandingTable::evaluate_complaints(Duration time, Record& record, const Claims& claims) {
+bool StandingTable::evaluate_complaints(Duration time, const Address& supernode, Record& record,
+                                        const Claims& claims) {
   std::vector<Complaint>& complaints = record.complaints;
   std::erase_if(complaints, [&](const Complaint& complaint) {
-    return time - complaint.time > complaint_lifetime;
+    return time - complaint.time > complaint_lifetime ||
+           get_client_distance(supernode, {complaint.ip}) <= claims.client_distance;
   });
   std::size_t ip_count = 0;
   for (auto complaint = complaints.begin(); complaint != complaints.end(); ++complaint) {
@@ -94,7 +103,7 @@ bool StandingTable::evaluate_complaints(Duration time, Record& record, const Cla
 bool StandingTable::needs_audit(Duration time, const Auditor& auditor,
                                 const Address& target) const {
   const auto position = records_.find(target);
-  if (position == records_.end()) {
+  if (position == records_.end() || get_listing(time, target) == Listing::evicted) {
     return false;
   }
   const Record& record = position->second;

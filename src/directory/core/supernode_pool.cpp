@@ -45,6 +45,8 @@ void SupernodePool::add_report(UserId user, const proto::PoolMember& report) {
       .primary_client_count =
           saturate_count(report.report().primary_client_count(), primary_client_count_max),
       .free_slot_count = saturate_count(report.report().free_slot_count(), free_slot_count_max),
+      .client_count =
+          static_cast<std::uint8_t>(saturate_count(report.report().client_count(), UINT8_MAX)),
       .role = static_cast<Role>(report.report().role())};
   remove_supernode(user);
   ban_times_.erase(member.address.to_integer());
@@ -62,6 +64,7 @@ void SupernodePool::add_report(UserId user, const proto::PoolMember& report) {
     supernode_indices_[user] = supernodes_.size();
     supernodes_.push_back(member);
     primary_client_count_ += member.primary_client_count;
+    client_count_ += member.client_count;
     free_slot_count_ += member.free_slot_count;
     unreachable_count_ += member.is_unreachable ? 1 : 0;
     loopback_count_ += !member.is_unreachable && is_loopback(member.address) ? 1 : 0;
@@ -118,18 +121,22 @@ void SupernodePool::evaluate_evidence(Member& member, const proto::RoleReport& r
   }
   const Standing standing = standings_.add_report(
       time_, member.address, member.is_established,
-      {.client_count = report.client_count(), .has_free_slots = member.free_slot_count > 0});
-  if (standing == Standing::evicted) {
+      {.client_count = report.client_count(),
+       .has_free_slots = member.free_slot_count > 0,
+       .client_distance = static_cast<ClientDistance>(report.client_distance()),
+       .awaits_dial_back = report.dial_back_nonce() != 0},
+      client_count_);
+  if (standing.is_unreachable) {
+    member.is_unreachable = true;
+    member.free_slot_count = 0;
+  }
+  if (standing.is_evicted) {
     uptimes_.erase_entry(member.user);
     // The evidence may be wrong, and an empty pool is certain to carry no call.
     if (!supernodes_.empty()) {
       member.role = Role::draining;
     }
     return;
-  }
-  if (standing == Standing::unreachable) {
-    member.is_unreachable = true;
-    member.free_slot_count = 0;
   }
   if (report.has_audit()) {
     const std::uint32_t client_count = member.is_unreachable ? 0 : report.client_count();
@@ -182,6 +189,7 @@ void SupernodePool::remove_supernode(UserId user) {
   }
   const Member& member = supernodes_[node.mapped()];
   primary_client_count_ -= member.primary_client_count;
+  client_count_ -= member.client_count;
   free_slot_count_ -= member.free_slot_count;
   unreachable_count_ -= member.is_unreachable ? 1 : 0;
   loopback_count_ -= !member.is_unreachable && is_loopback(member.address) ? 1 : 0;
@@ -321,7 +329,11 @@ void SupernodePool::fill_status(ReplicaStatus& status) const {
   status.supernode_count = static_cast<std::uint32_t>(supernodes_.size()) - unreachable_count_;
   status.unreachable_supernode_count = unreachable_count_;
   status.loopback_supernode_count = loopback_count_;
-  status.evicted_supernode_count = standings_.get_eviction_count();
+  const bool is_eviction_suspended =
+      supernodes_.size() == 1 &&
+      standings_.get_listing(time_, supernodes_[0].address) == Listing::evicted;
+  status.evicted_supernode_count =
+      standings_.get_eviction_count() - (is_eviction_suspended ? 1 : 0);
   status.candidate_count = get_candidate_count();
   status.primary_client_count = primary_client_count_;
   status.free_slot_count = free_slot_count_;

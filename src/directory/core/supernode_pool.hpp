@@ -30,6 +30,8 @@ class SupernodePool {
     Address address;
     std::uint16_t primary_client_count = 0;
     std::uint16_t free_slot_count = 0;
+    /// Those that are not supernodes, up to 255.
+    std::uint8_t client_count = 0;
     Role role = Role::client;
     bool is_unreachable = false;
     bool is_established = false;
@@ -111,6 +113,7 @@ class SupernodePool {
   std::uint32_t unreachable_count_ = 0;
   std::uint32_t loopback_count_ = 0;
   std::uint64_t primary_client_count_ = 0;
+  std::uint64_t client_count_ = 0;
   std::uint64_t free_slot_count_ = 0;
   std::uint32_t restored_supernode_count_ = 0;
 };

@@ -403,6 +403,7 @@ void Session::report_role(TimePoint now, const overlay::RoleReport& report,
   operation.set_primary_client_count(report.primary_client_count);
   operation.set_free_slot_count(report.free_slot_count);
   operation.set_client_count(report.client_count);
+  operation.set_client_distance(to_underlying(report.client_distance));
   if (const auto& audit = report.audit_result) {
     operation.mutable_audit()->set_target(audit->order.target.to_integer());
     operation.mutable_audit()->set_token(audit->order.token);

@@ -282,20 +282,22 @@ TEST_F(StandingTest, NoFreeSlotsExcuseComplaintsOnlyForASupernodeWithClients) {
   EXPECT_EQ(get_status().unreachable_supernode_count, 1);
 }
 
-// journal/bug-status-misjudges-reachability.md
-TEST_F(StandingTest, ExpectedFailureSupernodeWithClientsCountsAlthoughMoreClientsAreFirewalled) {
+TEST_F(StandingTest, SupernodeWithClientsCountsAlthoughMoreClientsAreFirewalled) {
   add_supernodes(1);
   supernodes[0].report.client_count = 2;
+  supernodes[0].report.client_distance = directory::ClientDistance::private_network;
   run_reports(12s);
   for (int index = 0; index < 3; ++index) {
     fetch_while_detached(add_user_at(make_address()));
   }
   run_reports(4s);
+  EXPECT_EQ(get_status().supernode_count, 0);
+  supernodes[0].report.client_distance = directory::ClientDistance::internet;
+  run_reports(4s);
   EXPECT_EQ(get_status().supernode_count, 1);
 }
 
-// journal/bug-status-misjudges-reachability.md
-TEST_F(StandingTest, ExpectedFailureUnreachableSupernodeWithASuspendedEvictionDoesNotCount) {
+TEST_F(StandingTest, UnreachableSupernodeWithASuspendedEvictionDoesNotCount) {
   add_supernodes(4);
   fail_first_supernode(AuditOutcome::drops);
   run_reports(40s);
@@ -308,6 +310,7 @@ TEST_F(StandingTest, ExpectedFailureUnreachableSupernodeWithASuspendedEvictionDo
   }
   run_reports(4s);
   EXPECT_EQ(get_status().supernode_count, 0);
+  EXPECT_EQ(get_status().evicted_supernode_count, 0);
 }
 
 TEST_F(StandingTest, ComplaintsFromOneHostDoNotOutweighOneClient) {
