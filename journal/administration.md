@@ -38,6 +38,10 @@ Reading the client showed two consequences that the directory's rule alone would
   the offsets, and would hide one live contact. A page now has a count of such removals, in its last two free bytes.
 - A watcher can ask an owner for the presence key without the directory, and the owner decides by its cached list. So a running contact of the old account would give the
   key to the new one. The certificate now says that a name has been reused, and owners leave such a watcher to the directory.
+  An invisible user admits callers by the same cached list, and a test showed the new account ringing one. The callee now has the directory confirm such a caller, once
+  for each login. A count of deletions in the certificate and in the cache would decide both without the directory, at the cost of a format change of each.
+
+Two first tests of the key request passed without the fix: an unmodified client never asks for a key that the directory has refused it. The test now makes the request itself.
 
 ## JSON Web Tokens
 

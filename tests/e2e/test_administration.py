@@ -2,9 +2,11 @@
 
 import os
 import re
+import shutil
 import signal
 import urllib.request
 from collections.abc import Iterator
+from pathlib import Path
 
 import pytest
 
@@ -17,14 +19,15 @@ from driver import (PRESENCE_DEADLINE, Network, connect_call, make_password, run
 def network(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Network]:
     with Network(tmp_path_factory.mktemp("administration")) as started_network:
         yield started_network
+    shutil.rmtree(started_network.directory)
 
 
 @pytest.fixture
-def admin(network):
+def admin(network: Network) -> Admin:
     return Admin(network.network_file.parent)
 
 
-def test_suspension_ends_the_session_and_its_call(network, admin):
+def test_suspension_ends_the_session_and_its_call(network: Network, admin: Admin) -> None:
     ann, bob = network.start_user("ann"), network.start_user("bob")
     call_id = connect_call(ann, bob)
     admin.run_command("suspend-account", " Ann ")
@@ -45,7 +48,8 @@ def test_suspension_ends_the_session_and_its_call(network, admin):
         for command in ("suspend-account", "get-account", "reinstate-account", "sign-out")]
 
 
-def test_deleted_name_is_registered_again_without_its_contacts(network, admin):
+def test_deleted_name_is_registered_again_without_its_contacts(
+        network: Network, admin: Admin) -> None:
     dan, eve = network.start_user("dan"), network.start_user("eve")
     dan.run_command("update_profile", display_name="Dan\n\x1b[2J")
     dan.run_command("add_contact", user="eve")
@@ -66,7 +70,8 @@ def test_deleted_name_is_registered_again_without_its_contacts(network, admin):
     assert eve.run_command("list_contacts")["contacts"] == []
 
 
-def test_tokens_work_once_in_json_and_in_the_console(network, admin, tmp_path):
+def test_tokens_work_once_in_json_and_in_the_console(
+        network: Network, admin: Admin, tmp_path: Path) -> None:
     service = IdentityService(tmp_path, admin)
     admin.run_command("set-sign-up", "token")
     fay = network.start_peer("fay")
@@ -91,8 +96,8 @@ def test_tokens_work_once_in_json_and_in_the_console(network, admin, tmp_path):
     admin.run_command("set-sign-up", "open")
 
 
-def test_banned_supernode_stops_serving(network, admin):
-    def list_users():
+def test_banned_supernode_stops_serving(network: Network, admin: Admin) -> None:
+    def list_users() -> list[str]:
         return [entry["user"] for entry in admin.run_command("list-supernodes")["supernodes"]]
 
     hal = network.start_user("hal", "--supernode", "always")
@@ -103,8 +108,8 @@ def test_banned_supernode_stops_serving(network, admin):
     assert admin.run_command("get-settings")["bans"] == ["hal"]
 
 
-def test_minimum_version_refuses_a_resume_and_labels_calls(network, admin):
-    def read_metrics():
+def test_minimum_version_refuses_a_resume_and_labels_calls(network: Network, admin: Admin) -> None:
+    def read_metrics() -> str:
         return "".join(
             urllib.request.urlopen(f"http://{replica['health_address']}/metrics").read().decode()
             for replica in network.replicas)
@@ -121,7 +126,7 @@ def test_minimum_version_refuses_a_resume_and_labels_calls(network, admin):
                                  read_metrics()), timeout=90)
 
 
-def test_bad_input_changes_nothing(admin):
+def test_bad_input_changes_nothing(admin: Admin) -> None:
     records = admin.run_command("read-audit-log")["records"]
     for arguments in (["get-account", "a b"], ["ban-supernode", "10.0.0.1/8"], ["dance"], [],
                       ["set-minimum-version", "v2"], ["issue-token", "ann", "--lifetime", "999h"],
@@ -131,7 +136,8 @@ def test_bad_input_changes_nothing(admin):
     assert admin.run_command("read-audit-log")["records"] == records
 
 
-def test_another_key_is_refused_until_the_replicas_list_it(network, admin, tmp_path):
+def test_another_key_is_refused_until_the_replicas_list_it(
+        network: Network, admin: Admin, tmp_path: Path) -> None:
     directory = network.network_file.parent
     table = run_successfully("create-admin-key", "--out", tmp_path / "key.toml", "--name", "kim")
     other = Admin(directory, tmp_path / "key.toml")
@@ -144,7 +150,8 @@ def test_another_key_is_refused_until_the_replicas_list_it(network, admin, tmp_p
     assert admin.run_command("read-audit-log", "--count", 1)["records"][0]["key"] == "kim"
 
 
-def test_command_follows_a_key_rotation_that_its_network_file_lacks(network, admin):
+def test_command_follows_a_key_rotation_that_its_network_file_lacks(
+        network: Network, admin: Admin) -> None:
     directory = network.network_file.parent
     for step in ("begin", "activate", "finish"):
         run_successfully("rotate-keys", "--config", directory / "replica-0/replica.toml", step)
@@ -155,3 +162,19 @@ def test_command_follows_a_key_rotation_that_its_network_file_lacks(network, adm
             os.kill(replica["pid"], signal.SIGHUP)
         run_successfully("confirm-network", "--config", directory / "replica-0/replica.toml")
     assert admin.run_command("get-settings")["sign_up"] == "open"
+
+
+@pytest.mark.parametrize("follows_changelog", [False, True])
+def test_network_without_a_key_gets_one(tmp_path: Path, follows_changelog: bool) -> None:
+    directory = tmp_path / "network"
+    options = ("--replicas", 1, "--supernodes", 1)
+    Network(tmp_path, *options, uses_claimed_ports=False).close()
+    key_file, config_file = directory / "admin-key.toml", directory / "replica-0/replica.toml"
+    key_file.unlink()
+    text = re.sub(r"\[admin_keys\]\n.*\n", "", config_file.read_text())
+    if follows_changelog:
+        text += run_successfully("create-admin-key", "--out", key_file)
+    config_file.write_text(text)
+    with Network(tmp_path, *options, uses_claimed_ports=False):
+        assert key_file.stat().st_mode & 0o777 == 0o600
+        assert Admin(directory).run_command("list-supernodes")["supernodes"]

@@ -8,6 +8,7 @@
 #include "base/lazy.hpp"
 #include "base/rate_limiter.hpp"
 #include "peer/call/call_context.hpp"
+#include "peer/call/caller_screen.hpp"
 #include "peer/call/invite_filter.hpp"
 #include "peer/call/presence_key_exchange.hpp"
 #include "peer/call/ring_outcomes.hpp"
@@ -69,6 +70,7 @@ class CallManager final : public overlay::Component, private link::Handler {
   link::Port port_;
   CallContext context_;
   PresenceKeyExchange key_exchange_{context_};
+  CallerScreen caller_screen_{context_};
   /// Besides the active call: incoming calls in setup, and ended calls that are closing.
   std::vector<std::unique_ptr<Call>> calls_;
   std::optional<UserId> call_party_;

@@ -37,6 +37,26 @@ TEST_F(DeletedAccountTest, OtherContactsKeepSeeingThePresenceAndTheNameCanBeAdde
   EXPECT_EQ(get_shown_presence(stranger), busy);
 }
 
+// Ann's device has not read its list since, so that still has the name.
+TEST_F(DeletedAccountTest, NextAccountRingsAnInvisibleContactOfTheDeletedOneOnlyOnceItIsAdded) {
+  choose_presence(invisible);
+  register_bob_again();
+  // A record that Ann cannot decrypt would make her ask the directory.
+  PeerDevice& stranger =
+      peers.emplace_back(cluster, Address{0x0d000001, 5000}, SupernodeMode::never);
+  Command command = make_sign_in("bob");
+  command.initial_presence = invisible;
+  ASSERT_FALSE(stranger.run_command(command).error);
+  ASSERT_FALSE(stranger.run_command({add_contact, "ann"}).error);
+  network.run_for(15s);
+  EXPECT_TRUE(stranger.run_command({call, "ann"}).error);
+  EXPECT_FALSE(ann->has_event(EventKind::ringing));
+
+  ASSERT_FALSE(ann->run_command({add_contact, "bob"}).error);
+  network.run_for(15s);
+  EXPECT_FALSE(stranger.run_command({call, "ann"}).error);
+}
+
 TEST_F(DeletedAccountTest, SuspendedUserLeavesItsCallAndGoesOfflineAlthoughItsDeviceHearsNothing) {
   const CallId call_id = bob->run_command({call, "ann"}).call_id;
   ASSERT_FALSE(ann->run_command({.kind = answer, .call_id = call_id}).error);
