@@ -51,6 +51,16 @@ def test_random_fault_schedules_keep_the_safety_promises(tmp_path: Path) -> None
         assert min(json.loads(line)["checked"].values()) > 0, line
 
 
+def test_random_outages_keep_the_safety_promises_through_witnesses(tmp_path: Path) -> None:
+    run_successfully("simulate", REPOSITORY / "scenarios/random-outages.toml", "--out", tmp_path,
+                     "--threads", 2, "--random-faults", 8, "--outages")
+    coverages = [json.loads(line)["coverage"]
+                 for line in (tmp_path / "schedules.jsonl").read_text().splitlines()]
+    assert all(coverage["witness_floor_acknowledgements"] for coverage in coverages)
+    for counter in coverages[0]:
+        assert any(coverage[counter] for coverage in coverages), counter
+
+
 def test_a_muted_call_that_goes_silent_is_dropped(tmp_path: Path) -> None:
     """The loss ends before the peers give up on their calls, so only the silence shows it."""
     scenario = tmp_path / "silence.toml"
