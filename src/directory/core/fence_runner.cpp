@@ -18,8 +18,9 @@ constexpr Duration batch_lifetime = 20s;
 
 }  // namespace
 
-TimePoint FenceRunner::Run::estimate_end_time() const {
+TimePoint FenceRunner::Run::estimate_end_time(TimePoint silent_time) const {
   auto times = ready_times;
+  std::ranges::replace(times, no_deadline, silent_time);
   const auto last = times.begin() + witness::fence_quorum - 1;
   std::ranges::nth_element(times, last);
   return *last;
@@ -59,7 +60,9 @@ FenceRunner::Progress FenceRunner::get_progress(UserId user, const Fence& fence)
     return {};
   }
   const Run& run = match->second;
-  const TimePoint end_time = run.estimate_end_time();
+  // The first answers may be from the few members that must wait.
+  const TimePoint end_time = run.estimate_end_time(
+      run.transmission_count < silent_transmission_count ? TimePoint::min() : no_deadline);
   return {run.is_finished(), end_time == no_deadline ? std::nullopt : std::optional(end_time),
           run.parties};
 }

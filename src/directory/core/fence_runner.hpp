@@ -23,7 +23,7 @@ class FenceRunner {
 
   struct Progress {
     bool is_finished = false;
-    /// When a quorum will have acknowledged. Absent while too few members have answered.
+    /// When a quorum will have acknowledged. Absent if too few members answer.
     std::optional<TimePoint> end_time;
     std::span<const UserId> parties;
   };
@@ -59,7 +59,8 @@ class FenceRunner {
     std::vector<UserId> parties;
 
     bool is_finished() const { return acknowledgements.count() >= witness::fence_quorum; }
-    TimePoint estimate_end_time() const;
+    /// Takes `silent_time` for the ready time of each member that has not answered.
+    TimePoint estimate_end_time(TimePoint silent_time = no_deadline) const;
   };
 
   struct SentBatch {

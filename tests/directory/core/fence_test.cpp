@@ -90,6 +90,18 @@ TEST_F(FenceTest, GrantWaitsUntilTheWitnessesPermitsHaveExpired) {
   EXPECT_EQ(device.count_events(EventKind::sign_in_refused), 1);
 }
 
+TEST_F(FenceTest, NearMembersThatMustWaitDoNotDelayAQuorumOfFarOnes) {
+  const std::vector<ScriptedWitness*> members = list_latest_members();
+  for (ScriptedWitness* member : members | std::views::take(absent_count_max)) {
+    member->ready_time = network.now + witness::witness_wait;
+  }
+  network.filter = [&](Packet& packet) {
+    packet.extra_delay = packet.source == members.back()->host.address ? 400ms : 0ms;
+    return true;
+  };
+  EXPECT_LT(measure_sign_in("ann"), 1s);
+}
+
 TEST_F(FenceTest, ForgedAndRepeatedReportsDoNotCount) {
   stop_members(absent_count_max + 1);
   const std::vector<ScriptedWitness*> members = list_latest_members();
