@@ -12,8 +12,8 @@ namespace {
 
 /// Nearly all peers of this age outlast a lease.
 constexpr Duration uptime_max = 72h;
-/// A loss of the supernode pool then spares the roster.
-constexpr int not_serving_points = 4;
+/// The supernodes are a failure domain too: a loss of the pool must spare the roster.
+constexpr int serving_points = -4;
 constexpr std::uint32_t fast_uplink_kbps = 2000;
 constexpr int fast_uplink_points = 2;
 /// For each better option in the same failure domain.
@@ -25,7 +25,7 @@ int compute_score(const MemberOption& option) {
   const WitnessCandidate& candidate = option.candidate;
   const auto minutes = static_cast<std::uint64_t>(std::min(candidate.uptime, uptime_max) / 1min);
   return static_cast<int>(std::bit_width(minutes)) +
-         (candidate.role == Role::supernode ? 0 : not_serving_points) +
+         (candidate.role == Role::supernode ? serving_points : 0) +
          (candidate.uplink_kbps >= fast_uplink_kbps ? fast_uplink_points : 0) +
          (option.membership == Membership::incumbent ? incumbent_points : 0) +
          (option.membership == Membership::failed ? failed_points : 0);
@@ -44,9 +44,11 @@ std::vector<MemberOption> select_members(std::span<const MemberOption> options, 
   }
   std::ranges::sort(ranking);
   absl::flat_hash_map<std::uint32_t, int> domain_counts;
+  int serving_count = 0;
   for (auto& [cost, is_new, uptime, index] : ranking) {
-    cost -= shared_domain_points *
-            domain_counts[get_failure_domain(options[index].candidate.address)]++;
+    const WitnessCandidate& candidate = options[index].candidate;
+    cost -= shared_domain_points * domain_counts[get_failure_domain(candidate.address)]++;
+    cost -= candidate.role == Role::supernode ? shared_domain_points * serving_count++ : 0;
   }
   std::ranges::sort(ranking);
   std::vector<MemberOption> members;

@@ -65,6 +65,12 @@ std::size_t count_options(std::span<const MemberOption> options, Membership memb
   return std::ranges::count(options, membership, &MemberOption::membership);
 }
 
+std::size_t count_serving_members(std::span<const MemberOption> options) {
+  return std::ranges::count_if(options, [](const MemberOption& option) {
+    return option.membership != Membership::none && option.candidate.role == Role::supernode;
+  });
+}
+
 bool has_moved_member(const RosterMonitor& monitor) {
   return !std::ranges::equal(monitor.get_members(), monitor.get_roster().members(),
                              [](const MemberState& member, const proto::RosterMember& listed) {
@@ -252,6 +258,8 @@ std::optional<proto::RosterCommand> RosterPlanner::review_roster(const View& vie
   const bool splits = is_too_large(view.state, own_range) &&
                       count_options(options, Membership::none) >= 2 * witness::roster_size;
   const bool is_improved = new_count >= large_improvement_size ||
+                           (new_count >= small_improvement_size &&
+                            count_serving_members(options) >= urgent_absent_count) ||
                            (age >= improvement_interval &&
                             (new_count >= small_improvement_size || has_moved_member(monitor)));
   if (witness::roster_size - failed_count < witness::fence_quorum ||

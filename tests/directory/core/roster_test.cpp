@@ -154,6 +154,18 @@ TEST_F(RosterTest, ManyAbsentMembersAreReplacedBeforeTheyBlockTheRetirement) {
   EXPECT_TRUE(wait_until([&] { return has_one_roster_of_running_members(); }, 90s));
 }
 
+TEST_F(RosterTest, OldMembersThatBeginToServeAreReplacedBeforeAPoolLossCouldBlockFences) {
+  add_roster();
+  network.run_for(4h);
+  add_witnesses(witness::roster_size);
+  network.run_for(20min);
+  for (ScriptedWitness& witness : witnesses | std::views::take(12)) {
+    witness.role = Role::supernode;
+  }
+  network.run_for(1min);
+  EXPECT_LE(std::ranges::count(list_latest_members(), Role::supernode, &ScriptedWitness::role), 5);
+}
+
 TEST_F(RosterTest, PoolThatShrinksRetiresItsRoster) {
   add_signed_in_device("ann");
   add_roster();
