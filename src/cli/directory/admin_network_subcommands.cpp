@@ -72,6 +72,10 @@ AdminOutput describe_operation(const Operation& operation) {
     case Operation::kRequireSignUpToken:
       return {{"command", "set-sign-up"},
               {"sign_up", format_sign_up(operation.require_sign_up_token())}};
+    case Operation::kEndLeaseWaits:
+      return {{"command", "end-lease-wait"},
+              {"rosters", operation.end_lease_waits().roster_positions_size()},
+              {"history_wait", operation.end_lease_waits().has_history_wait()}};
     default:
       return {{"command", "unknown"}};
   }
@@ -210,6 +214,40 @@ AdminOutput list_supernodes(const AdminConnection& connection) {
   return {{"supernodes", std::move(supernodes)}};
 }
 
+AdminOutput end_lease_waits(const AdminConnection& connection, bool is_confirmed) {
+  Operation query;
+  query.mutable_list_lease_waits();
+  int roster_count = 0;
+  bool had_history_wait = false;
+  while (true) {
+    Operation operation;
+    const proto::LeaseWaits& waits = *operation.mutable_end_lease_waits() =
+        connection.run_operation(query).lease_waits();
+    if (waits.roster_positions().empty() && !waits.has_history_wait()) {
+      return {{"rosters", roster_count}, {"history_wait", had_history_wait}};
+    }
+    if (!is_confirmed) {
+      throw AdminRefusal(
+          {ErrorCode::invalid_argument,
+           fmt::format("nothing was changed: {:.2f}% of the users cannot sign in with a password "
+                       "for up to {} min. If that wait ends early, then for the rest of it a "
+                       "replaced device can ring and dial wherever it reaches the absent witnesses "
+                       "but not the directory. Pass --accept-stale-rings to proceed",
+                       waits.blocked_ppm() / 1e4, (waits.remaining_seconds() + 59) / 60)});
+    }
+    connection.run_operation(operation);
+    roster_count += waits.roster_positions_size();
+    had_history_wait |= waits.has_history_wait();
+  }
+}
+
+AdminAction configure_lease_wait_end(CLI::App& command) {
+  const auto is_confirmed = std::make_shared<bool>();
+  command.add_flag("--accept-stale-rings", *is_confirmed, "Without it, only state the risk");
+  return
+      [=](const AdminConnection& connection) { return end_lease_waits(connection, *is_confirmed); };
+}
+
 AdminAction configure_audit_read(CLI::App& command) {
   const auto first_number = std::make_shared<std::int64_t>();
   const auto count = std::make_shared<std::uint32_t>(100);
@@ -249,6 +287,8 @@ std::vector<AdminSubcommand> list_network_subcommands() {
        configure_change("mode", "open, or token: only with a JSON Web Token", set_sign_up)},
       {"get-settings", "Show the minimum version, the sign-up mode, the identity keys and the bans",
        [](CLI::App&) { return get_settings; }},
+      {"end-lease-wait", "Let password sign-ins proceed without absent witnesses",
+       configure_lease_wait_end},
       {"read-audit-log", "Show who has given which command", configure_audit_read},
   };
 }

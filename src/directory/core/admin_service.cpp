@@ -155,6 +155,9 @@ proto::AdminResponse AdminService::answer_read(TimePoint now, const Operation& o
     case Operation::kListSupernodes:
       add_supernodes(state, response);
       break;
+    case Operation::kListLeaseWaits:
+      *response.mutable_lease_waits() = context_.rosters.list_lease_waits();
+      break;
     case Operation::kReadAuditLog:
       add_records(log, operation.read_audit_log(), response);
       break;

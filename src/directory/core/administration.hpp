@@ -3,6 +3,7 @@
 #include "directory/core/account_lifecycle.hpp"
 #include "directory/core/audit_log.hpp"
 #include "directory/core/network_settings.hpp"
+#include "directory/core/roster_table.hpp"
 #include "directory/core/supernode_pool.hpp"
 
 namespace cedarline::directory {
@@ -10,9 +11,11 @@ namespace cedarline::directory {
 /// The part of the replicated state that applies the operator's commands.
 class Administration {
  public:
-  Administration(KeyValueStore& store, AccountLifecycle& lifecycle, SupernodePool& pool)
+  Administration(KeyValueStore& store, AccountLifecycle& lifecycle, SupernodePool& pool,
+                 RosterTable& rosters)
       : lifecycle_(lifecycle),
         pool_(pool),
+        rosters_(rosters),
         epoch_floor_(load_epoch_floor(store)),
         audit_log_(store),
         settings_(store) {}
@@ -26,9 +29,11 @@ class Administration {
  private:
   /// Returns AuditRecord::login_epoch.
   Result<std::uint32_t> apply_operation(const proto::AuditRecord& record);
+  void end_lease_waits(const proto::LeaseWaits& waits);
 
   AccountLifecycle& lifecycle_;
   SupernodePool& pool_;
+  RosterTable& rosters_;
   const std::uint32_t epoch_floor_;
   AuditLog audit_log_;
   NetworkSettings settings_;

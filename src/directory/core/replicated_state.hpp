@@ -127,8 +127,8 @@ class ReplicatedState {
   const VersionOffsets version_offsets_;
   AccountLifecycle lifecycle_{accounts_, version_offsets_,
                               std::bind_front(&ReplicatedState::revoke_login, this)};
-  Administration administration_{store_, lifecycle_, pool_};
   RosterTable rosters_;
+  Administration administration_{store_, lifecycle_, pool_, rosters_};
   LeaseTimers lease_timers_;
   RosterEvents roster_events_;
   SuspensionState suspension_;

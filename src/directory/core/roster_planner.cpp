@@ -78,8 +78,9 @@ bool has_moved_member(const RosterMonitor& monitor) {
                              });
 }
 
-std::vector<MemberOption> list_incumbents(TimePoint now, const SupernodePool& pool,
+std::vector<MemberOption> list_incumbents(TimePoint now, const ReplicatedState& state,
                                           const RosterMonitor& monitor) {
+  const SupernodePool& pool = state.get_pool();
   const bool is_urgent = monitor.count_members([&](const MemberState& member) {
     return is_absent_for(member, now, urgent_absence);
   }) >= urgent_absent_count;
@@ -93,7 +94,8 @@ std::vector<MemberOption> list_incumbents(TimePoint now, const SupernodePool& po
     const bool has_left = is_absent_for(member, now, is_urgent ? urgent_absence : absence_max) &&
                           (trusts_silence || reported == nullptr || !pool.is_available(*reported));
     const bool has_failed = has_left || (has_other_key && member.is_absent()) ||
-                            pool.get_listing(member.address) == Listing::evicted;
+                            pool.get_listing(member.address) == Listing::evicted ||
+                            state.get_settings().is_banned(member.user, member.address);
     WitnessCandidate candidate =
         reported != nullptr ? *reported
                             : WitnessCandidate{.user = member.user,
@@ -178,7 +180,7 @@ std::vector<MemberOption> RosterPlanner::list_options(const View& view, const Us
   }
   std::vector<MemberOption> options;
   if (predecessor != nullptr) {
-    for (const MemberOption& option : list_incumbents(view.now, pool, *predecessor)) {
+    for (const MemberOption& option : list_incumbents(view.now, view.state, *predecessor)) {
       if (used_keys.insert(option.candidate.key).second) {
         options.push_back(option);
       }
@@ -189,7 +191,8 @@ std::vector<MemberOption> RosterPlanner::list_options(const View& view, const Us
   for (std::size_t index = 0; index < candidates.size() && options.size() < options_max; ++index) {
     const WitnessCandidate& candidate = candidates[(offset + index) % candidates.size()];
     if (pool.is_available(candidate) && !used_keys.contains(candidate.key) &&
-        !exclusions_.contains(candidate.user)) {
+        !exclusions_.contains(candidate.user) &&
+        !view.state.get_settings().is_banned(candidate.user, candidate.address)) {
       options.push_back({candidate});
     }
   }

@@ -23,6 +23,8 @@ constexpr Duration retirement_delay = 2 * publication_time;
 constexpr std::size_t succession_quorum = witness::permit_quorum;
 /// Their signatures delay the front end's requests by about 2 ms.
 constexpr std::size_t directives_per_call_max = 96;
+/// They fit the request that ends them.
+constexpr int listed_waits_max = 64;
 
 bool is_usable(TimePoint now, const RosterMonitor& monitor) {
   return !monitor.get_roster().is_retiring() && monitor.get_lease_age(now) >= publication_time &&
@@ -344,7 +346,9 @@ std::optional<proto::RosterCommand> RosterService::find_roster_command(TimePoint
       (roster.renewal_count() == 0 && monitor.get_fences().has_unanswered_fence())) {
     command.set_expire_roster(roster.renewal_count());
   } else if (roster.is_retiring()) {
-    if (monitor.count_members(&MemberState::has_retired) < witness::fence_quorum) {
+    if (monitor.count_members([&](const MemberState& member) {
+          return member.has_retired || (roster.is_abandoned() && member.is_absent());
+        }) < witness::fence_quorum) {
       return std::nullopt;
     }
     command.set_end_roster(true);
@@ -375,23 +379,20 @@ bool RosterService::announce_succession(TimePoint now, const RosterMonitor& succ
   return is_known;
 }
 
-std::vector<proto::RosterCommand> RosterService::build_wait_overrides() const {
+proto::LeaseWaits RosterService::list_lease_waits() const {
   const std::scoped_lock lock(mutex_);
-  std::vector<proto::RosterCommand> commands;
-  if (!table_.get_unsettled_ranges().empty()) {
-    commands.emplace_back().set_end_history_wait(true);
-  }
-  for (const auto& [position, monitor] : monitors_) {
-    if (table_.is_current(monitor.get_roster()) && is_blocking(monitor)) {
-      proto::RosterCommand& command = commands.emplace_back();
-      command.set_position(position);
-      command.set_end_roster(true);
+  proto::LeaseWaits waits;
+  waits.set_has_history_wait(!table_.get_unsettled_ranges().empty());
+  waits.set_blocked_ppm(status_.blocked_ppm);
+  waits.set_remaining_seconds(status_.blocked_remaining_s);
+  for (const auto& [position, roster] : table_.get_rosters()) {
+    if (const auto monitor = monitors_.find(position);
+        monitor != monitors_.end() && is_blocking(monitor->second) && table_.is_current(roster) &&
+        !roster.is_abandoned() && waits.roster_positions_size() < listed_waits_max) {
+      waits.add_roster_positions(position);
     }
   }
-  for (proto::RosterCommand& command : commands) {
-    command.set_history_number(table_.get_history_number());
-  }
-  return commands;
+  return waits;
 }
 
 void RosterService::update_status(TimePoint now) {

@@ -7,6 +7,7 @@
 #include "directory/core/roster_handover.hpp"
 #include "directory/core/roster_planner.hpp"
 #include "directory/core/roster_publisher.hpp"
+#include "protocol/directory/admin.pb.h"
 
 namespace cedarline::directory {
 
@@ -41,8 +42,8 @@ class RosterService {
   std::optional<Duration> find_blocked_time(TimePoint now, UserId user, bool is_first_login) const;
   /// Starts the user's fence at this replica, unless it has finished or runs already.
   FenceStatus request_fence(TimePoint now, UserId user);
-  /// Returns the commands by which an operator ends every wait that blocks fences.
-  std::vector<proto::RosterCommand> build_wait_overrides() const;
+  /// Returns what blocks fences, except the rosters that an operator has abandoned already.
+  proto::LeaseWaits list_lease_waits() const;
 
   std::uint64_t get_roster_digest() const { return publisher_.get_digest(); }
   WitnessStatus get_status() const;

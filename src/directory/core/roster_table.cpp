@@ -240,8 +240,10 @@ bool RosterTable::apply_roster_command(proto::LiveRoster& roster,
   if (command.has_renew_lease() && is_renewable &&
       command.renew_lease().renewal_count() == roster.renewal_count()) {
     renew_lease(roster, command.renew_lease().proposal_id());
-  } else if (command.has_start_retirement() && is_renewable) {
+  } else if ((command.has_start_retirement() && is_renewable) ||
+             (command.has_abandon_roster() && is_current(roster))) {
     roster.set_is_retiring(true);
+    roster.set_is_abandoned(command.has_abandon_roster());
     store_record(roster.position(), roster);
   } else if (command.has_end_roster() || (command.has_expire_roster() && is_current(roster) &&
                                           command.expire_roster() == roster.renewal_count())) {

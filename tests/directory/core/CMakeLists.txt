@@ -1,2 +1,2 @@
 cedarline_add_test(directory_core_test cedarline_directory_core cedarline_session cedarline_tunnel
-                   cedarline_engine)
+                   cedarline_admin cedarline_engine)

@@ -4,6 +4,7 @@
 
 #include "protocol/directory/takeover_notice.hpp"
 #include "roster_world.hpp"
+#include "support/admin_device.hpp"
 
 namespace cedarline::test {
 namespace {
@@ -203,6 +204,36 @@ TEST_F(FenceTest, LostRosterBlocksTakeoversForOneLeaseWaitAcrossRestarts) {
       device.wait_until_signed_in(witness::permit_lifetime + witness::lease_lifetime / 50));
   EXPECT_TRUE(device.wait_until_signed_in(3min));
   EXPECT_TRUE(load_table().get_rosters().empty());
+}
+
+TEST_F(FenceTest, OperatorEndsTheWaitOnceTheReachableMembersHaveRetired) {
+  AdminDevice admin(cluster);
+  const auto list_waits = [&] {
+    return admin.run_operation(&AdminDevice::Operation::mutable_list_lease_waits)->lease_waits();
+  };
+  EXPECT_EQ(list_waits().roster_positions_size(), 0);
+  stop_members(absent_count_max + 1);
+  SessionDevice& device = start_takeover();
+  EXPECT_FALSE(device.wait_until_signed_in(1min));
+  for (ScriptedWitness& witness : witnesses) {
+    witness.ready_time = network.now + witness::witness_wait;
+  }
+  AdminDevice::Operation operation;
+  *operation.mutable_end_lease_waits() = list_waits();
+  ASSERT_TRUE(admin.run_operation(operation));
+  EXPECT_EQ(list_waits().roster_positions_size(), 0);
+  EXPECT_FALSE(device.wait_until_signed_in(witnesses.front().ready_time - network.now));
+  EXPECT_TRUE(device.wait_until_signed_in(15s));
+}
+
+TEST_F(FenceTest, AdministratorsSignOutIsCompleteOnlyOnceItIsFenced) {
+  AdminDevice admin(cluster);
+  for (ScriptedWitness& witness : witnesses) {
+    witness.ready_time = network.now + witness::witness_wait;
+  }
+  ASSERT_TRUE(admin.run_operation(&AdminDevice::Operation::mutable_sign_out, "ann"));
+  EXPECT_GT(network.now, witnesses.front().ready_time);
+  EXPECT_GE(count_floors("ann", 2), witness::fence_quorum);
 }
 
 TEST_F(FenceTest, MembersThatAcknowledgeNoFloorLoseTheirLease) {

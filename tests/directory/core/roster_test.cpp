@@ -5,6 +5,7 @@
 #include "directory/core/member_selection.hpp"
 #include "directory/core/uptime_table.hpp"
 #include "roster_world.hpp"
+#include "support/admin_device.hpp"
 
 namespace cedarline::test {
 namespace {
@@ -164,6 +165,18 @@ TEST_F(RosterTest, OldMembersThatBeginToServeAreReplacedBeforeAPoolLossCouldBloc
   }
   network.run_for(1min);
   EXPECT_LE(std::ranges::count(list_latest_members(), Role::supernode, &ScriptedWitness::role), 5);
+}
+
+TEST_F(RosterTest, BannedMemberIsReplaced) {
+  add_roster(witness::roster_size + 1);
+  ScriptedWitness* banned = list_latest_members().front();
+  AdminDevice::Operation operation;
+  *operation.mutable_ban_supernode() =
+      directory::parse_ban("20." + std::to_string(banned->host.address.ip >> 16 & 0xff) + ".0.0/16")
+          .value();
+  ASSERT_TRUE(AdminDevice(cluster).run_operation(operation));
+  network.run_for(1min);
+  EXPECT_EQ(std::ranges::count(list_latest_members(), banned), 0);
 }
 
 TEST_F(RosterTest, PoolThatShrinksRetiresItsRoster) {
