@@ -1,0 +1,1 @@
+cedarline_add_test(witness_chain_test cedarline_directory_core cedarline_engine cedarline_peer)

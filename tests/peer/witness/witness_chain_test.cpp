@@ -1,0 +1,215 @@
+// Whole peers and the real directory core, from the first roster to calls without the directory.
+#include <ranges>
+
+#include <gtest/gtest.h>
+
+#include "harness/engine/model_suite.hpp"
+#include "protocol/witness/witness_request.hpp"
+#include "support/directory_world.hpp"
+#include "support/whole_peer.hpp"
+
+namespace cedarline::test {
+namespace {
+
+using witness::fence_quorum;
+using witness::roster_size;
+
+/// The pool is exactly one roster, so every supernode is a member.
+class WitnessChainTest : public testing::Test, public DirectoryWorld {
+ protected:
+  WitnessChainTest() : DirectoryWorld(3, harness::get_model_suite()) {}
+
+  void SetUp() override {
+    for (std::size_t index = 0; index < roster_size; ++index) {
+      const std::string name = "supernode" + std::to_string(index);
+      cluster.import_account({.name = name}, password);
+      members.push_back(&add_signed_in_peer(name, SupernodeMode::always));
+    }
+    ann = &add_signed_in_peer("ann");
+    bob = &add_signed_in_peer("bob");
+    ASSERT_TRUE(wait_for_coverage());
+  }
+
+  WholePeer& add_peer(SupernodeMode mode = SupernodeMode::never) {
+    const auto index = static_cast<std::uint32_t>(peers.size());
+    return peers.emplace_back(
+        cluster, Address{0x0c000001 + (index << 16), 5000},
+        overlay::PeerConfig{.network = cluster.config.network, .supernode = {.mode = mode}});
+  }
+
+  WholePeer& add_signed_in_peer(const std::string& user,
+                                SupernodeMode mode = SupernodeMode::never) {
+    WholePeer& peer = add_peer(mode);
+    peer.submit_command(make_sign_in(user));
+    EXPECT_TRUE(wait_for_event(peer, EventKind::signed_in, 30s));
+    return peer;
+  }
+
+  bool wait_for_coverage() {
+    for (int second = 0; second < 120; ++second, network.run_for(1s)) {
+      if (cluster.replicas[0].directory->get_status(network.now).witnesses.coverage_ppm ==
+          directory::WitnessStatus::whole_ppm) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  bool wait_for_event(WholePeer& peer, EventKind kind, Duration timeout) {
+    const std::ptrdiff_t count = peer.count_events(kind);
+    return network.run_until([&] { return peer.count_events(kind) > count; }, timeout);
+  }
+
+  void kill_directory() {
+    for (std::uint32_t index = 0; index < cluster.replicas.size(); ++index) {
+      cluster.kill_replica(index);
+    }
+  }
+
+  static void restart_peer(WholePeer& peer) {
+    peer.kill_process();
+    peer.start_process();
+  }
+
+  /// Returns whether `callee` rang. The call has then ended.
+  bool try_ring(WholePeer& caller, WholePeer& callee, const std::string& user) {
+    const CommandId id = caller.submit_command({CommandKind::call, user});
+    const bool has_rung = wait_for_event(callee, EventKind::ringing, 10s);
+    network.run_until([&] { return caller.replies.contains(id); }, reply_deadline);
+    caller.run_command({.kind = CommandKind::hang_up, .call_id = caller.replies.at(id).call_id});
+    network.run_for(2s);
+    return has_rung;
+  }
+
+  /// Puts `island` on one side of a split, and everything else on the other.
+  void split_network(const std::vector<WholePeer*>& island) {
+    std::set<Address> addresses;
+    for (const WholePeer* peer : island) {
+      addresses.insert(peer->host.address);
+    }
+    network.filter = [addresses](const Packet& packet) {
+      return addresses.contains(packet.source) == addresses.contains(packet.destination.address);
+    };
+  }
+
+  std::deque<WholePeer> peers;
+  std::vector<WholePeer*> members;
+  WholePeer* ann = nullptr;
+  WholePeer* bob = nullptr;
+};
+
+TEST_F(WitnessChainTest, NoWitnessIsAskedWhileTheDirectoryAnswers) {
+  int request_count = 0;
+  network.filter = [&](const Packet& packet) {
+    const auto request = witness::parse_witness_request(packet.datagram);
+    request_count += request && !request->inquiry.proof ? 1 : 0;
+    return true;
+  };
+  EXPECT_TRUE(try_ring(*bob, *ann, "ann"));
+  EXPECT_EQ(request_count, 0);
+  network.filter = nullptr;
+}
+
+TEST_F(WitnessChainTest, CallRingsAfterMostMembersAndTheCalleeHaveRestarted) {
+  kill_directory();
+  for (WholePeer* member : members | std::views::drop(witness::voucher_quorum)) {
+    restart_peer(*member);
+  }
+  restart_peer(*ann);
+  ASSERT_TRUE(wait_for_event(*ann, EventKind::signed_in, 1min));
+  network.run_for(1min);
+  EXPECT_TRUE(try_ring(*bob, *ann, "ann"));
+  EXPECT_TRUE(try_ring(*ann, *bob, "bob"));
+
+  restart_peer(*members[0]);
+  network.run_for(1min);
+  EXPECT_FALSE(try_ring(*bob, *ann, "ann"));
+}
+
+TEST_F(WitnessChainTest, DeviceThatWasReplacedWhileOffNeitherRingsNorDials) {
+  ann->kill_process();
+  WholePeer& new_ann = add_signed_in_peer("ann");
+  network.run_for(10s);
+  kill_directory();
+  EXPECT_TRUE(try_ring(*bob, new_ann, "ann"));
+  // Nothing but the witnesses' tables remembers the takeover.
+  new_ann.kill_process();
+  for (WholePeer* member : members | std::views::drop(witness::voucher_quorum)) {
+    restart_peer(*member);
+  }
+  restart_peer(*bob);
+  network.run_for(5min);
+  ann->events.clear();
+  ann->start_process();
+  EXPECT_FALSE(try_ring(*ann, *bob, "bob"));
+  EXPECT_FALSE(try_ring(*bob, *ann, "ann"));
+  EXPECT_EQ(ann->count_events(EventKind::signed_in), 0);
+}
+
+/// The island has both parties and the ten members that a fence may miss. Those that the parameter
+/// counts acknowledge the fence, and then return to the island with their earlier disks.
+struct IslandTest : WitnessChainTest, testing::WithParamInterface<std::size_t> {};
+
+INSTANTIATE_TEST_SUITE_P(RolledBackCount, IslandTest, testing::Values(0, 2, 3));
+
+TEST_P(IslandTest, ReplacedDeviceRingsOnlyWithAThirdFaultyMember) {
+  std::vector<WholePeer*> island{ann, bob};
+  std::ranges::copy(members | std::views::drop(fence_quorum), std::back_inserter(island));
+  split_network(island);
+  network.run_for(5s);
+  std::vector<decltype(WholePeer::records)> backups;
+  for (const WholePeer* member : members | std::views::take(GetParam())) {
+    backups.push_back(member->records);
+  }
+  add_signed_in_peer("ann");
+  for (std::size_t index = 0; index < backups.size(); ++index) {
+    members[index]->kill_process();
+    members[index]->records = backups[index];
+    members[index]->start_process();
+    island.push_back(members[index]);
+  }
+  split_network(island);
+  network.run_for(3min);
+  ASSERT_TRUE(ann->get_status().is_callable && bob->get_status().is_callable);
+  // The third is a stated limit. It shows that nothing but the witnesses prevents the ring.
+  EXPECT_EQ(try_ring(*bob, *ann, "ann"), GetParam() > witness::faulty_members_max);
+}
+
+TEST_F(WitnessChainTest, TakeoverWaitsUntilAWitnessPermitHasEnded) {
+  network.filter = [this](const Packet& packet) {
+    // Every session request fails, so the callee has no permit from the directory.
+    return !directory::has_type(packet.datagram, directory::DatagramType::session_request) &&
+           !(cluster.is_replica(packet.destination.address) &&
+             wire::parse_header(packet.datagram)->family == wire::Family::tunnel);
+  };
+  network.run_for(100ms);
+  bob->submit_command({CommandKind::call, "ann"});
+  ASSERT_TRUE(wait_for_event(*ann, EventKind::ringing, 10s));
+  split_network({ann, bob});
+  add_signed_in_peer("ann");
+  EXPECT_EQ(ann->count_events(EventKind::call_ended), 1);
+}
+
+TEST_F(WitnessChainTest, MemberWithAFullDiskIsReplacedAndItsSuccessorCarriesCalls) {
+  for (int index = 0; index < 10; ++index) {
+    const std::string name = "spare" + std::to_string(index);
+    cluster.import_account({.name = name}, password);
+    add_signed_in_peer(name, SupernodeMode::always);
+  }
+  for (WholePeer* member : members | std::views::take(10)) {
+    member->disk_fault = DiskFault::read_only;
+  }
+  ann->kill_process();
+  WholePeer& new_ann = add_signed_in_peer("ann");
+  network.run_for(3min);
+  kill_directory();
+  // Of the first roster, only nine are left.
+  for (WholePeer* member : members | std::views::take(22)) {
+    member->kill_process();
+  }
+  network.run_for(2min);
+  EXPECT_TRUE(try_ring(*bob, new_ann, "ann"));
+}
+
+}  // namespace
+}  // namespace cedarline::test
