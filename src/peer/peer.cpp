@@ -376,7 +376,10 @@ void Peer::handle_datagram(TimePoint now, const Endpoint& source, ByteView datag
       components_->session.handle_datagram(now, source, datagram);
     }
   } else if (header->family == wire::Family::media) {
-    components_->calls.handle_datagram(now, source, datagram);
+    if (!components_->supernode ||
+        !components_->supernode->try_handle_proxied_reply(now, source, datagram)) {
+      components_->calls.handle_datagram(now, source, datagram);
+    }
   } else if (components_->supernode) {
     components_->supernode->handle_datagram(now, source, datagram);
   } else if (header->family == wire::Family::uplink) {

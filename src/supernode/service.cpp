@@ -51,6 +51,10 @@ void Service::handle_datagram(TimePoint now, const Endpoint& source, ByteView da
   }
 }
 
+bool Service::try_handle_proxied_reply(TimePoint now, const Endpoint& source, ByteView datagram) {
+  return components_->relay.try_handle_proxied_reply(now, source, datagram);
+}
+
 void Service::handle_change(TimePoint now, overlay::Change change) {
   for (auto* component : components_->by_priority) {
     component->handle_change(now, change);

@@ -23,6 +23,8 @@ class Service final : public overlay::Component, private AttachmentHost::Listene
 
   /// Takes the datagrams of wire::Family::relay.
   void handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram);
+  /// Returns whether a datagram of wire::Family::media was for a path that the relay proxies.
+  bool try_handle_proxied_reply(TimePoint now, const Endpoint& source, ByteView datagram);
 
   void handle_change(TimePoint now, overlay::Change change) override;
   void handle_session_seen(TimePoint now, const overlay::SeenSession& session) override;

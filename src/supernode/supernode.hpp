@@ -14,12 +14,11 @@
 #include "supernode/pool/auditor.hpp"
 #include "supernode/pool/pool_gossip.hpp"
 #include "supernode/roster/witness_host.hpp"
+#include "supernode/service.hpp"
 #include "supernode/tunnel/directory_tunnel.hpp"
 #include "supernode/uplink/estimator.hpp"
 
 namespace cedarline::supernode {
-
-class Service;
 
 /// The supernode side of an eligible peer. It moves between the roles client, candidate, supernode
 /// and draining, and owns the Service while it holds one of the last two.
@@ -43,6 +42,10 @@ class Supernode final : public overlay::Component, private link::Handler {
   /// Takes the datagrams of the families reachability, relay, tunnel, uplink and witness, and
   /// directives.
   void handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram);
+  /// Returns whether a datagram of wire::Family::media was for a path that the relay proxies.
+  bool try_handle_proxied_reply(TimePoint now, const Endpoint& source, ByteView datagram) {
+    return service_ && service_->try_handle_proxied_reply(now, source, datagram);
+  }
 
   void handle_change(TimePoint now, overlay::Change change) override;
   void handle_session_seen(TimePoint now, const overlay::SeenSession& session) override;

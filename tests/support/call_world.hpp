@@ -84,8 +84,10 @@ struct CallNode : Node,
                   overlay::StateStore,
                   overlay::PasswordHasher,
                   link::Handler {
-  CallNode(CallWorld& world, const Address& address)
-      : world(world), host(world.network.add_host(address)) {
+  CallNode(CallWorld& world, const Address& address, bool is_client = false)
+      : world(world),
+        config(is_client ? client_config : world.config),
+        host(world.network.add_host(address)) {
     host.node = this;
   }
   ~CallNode() override { host.node = nullptr; }
@@ -130,6 +132,9 @@ struct CallNode : Node,
   }
 
   CallWorld& world;
+  /// A client copies the world's at each sign-in.
+  overlay::PeerConfig client_config = world.config;
+  const overlay::PeerConfig& config;
   TestNetwork::Host& host;
   ClassFilter transport{host};
   crypto::SessionKeys keys = crypto::generate_session_keys(world.suite, world.random);
@@ -137,7 +142,7 @@ struct CallNode : Node,
   link::LinkTable links{{transport, world.random, world.suite, keys.exchange,
                          world.config.network.ticket_keys, drops}};
   overlay::Context context{{transport, world.random, world.suite, *this, *this, *this},
-                           world.config,
+                           config,
                            keys,
                            links,
                            *this,
@@ -168,6 +173,8 @@ struct CallSupernode final : CallNode, overlay::SupernodeHost {
   void handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram) override {
     if (wire::parse_header(datagram).value_or(wire::Header{}).family == wire::Family::link) {
       links.handle_datagram(now, source, datagram);
+    } else if (wire::parse_header(datagram).value().family == wire::Family::media) {
+      relay.try_handle_proxied_reply(now, source, datagram);
     } else if (supernode::CallRouter::is_signal(datagram)) {
       router.handle_datagram(now, source, datagram);
     } else {
@@ -217,10 +224,12 @@ struct CallClient final : CallNode,
                           overlay::ContactService,
                           overlay::WitnessService {
   CallClient(CallWorld& world, const Address& address, const std::string& name)
-      : CallNode(world, address), name(name), user(crypto::derive_user_id(name)) {}
+      : CallNode(world, address, true), name(name), user(crypto::derive_user_id(name)) {}
 
   /// Starts a new session and attaches it. The index is not told.
   void sign_in(const overlay::AddressList& supernodes) {
+    client_config = world.config;
+    client_config.allows_direct_media &= !is_relay_only;
     overlay::Location& location = world.directory_locations[user];
     location.epoch = Epoch{to_underlying(location.epoch) + 1};
     session = {name, issue_ticket({user, location.epoch})};
@@ -237,6 +246,8 @@ struct CallClient final : CallNode,
                         {});
     }
   }
+
+  bool is_relay_only = false;
 
   void publish_location() { world.index_locations[user] = world.directory_locations[user]; }
 

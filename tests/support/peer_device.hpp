@@ -51,6 +51,7 @@ class PeerDevice final : public Node,
   void send_audio(CallId call_id, ByteView frame) {
     peer_.send_audio(cluster_.network.now, call_id, frame);
   }
+  void make_relay_only() { config_.allows_direct_media = false; }
   void set_advertised_address(const Address& address) { config_.advertised_address = address; }
   Status get_status() const { return peer_.get_status(); }
   bool has_event(EventKind kind) const {

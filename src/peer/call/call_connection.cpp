@@ -108,17 +108,22 @@ bool CallConnection::handle_datagram(TimePoint now, const Endpoint& source,
     return true;
   }
   Path* path = paths_.find_path(datagram.token);
-  if (path == nullptr || path->id == PathId::router ||
-      (path->is_relay() ? source.address != path->remote.address
-                        : source.protocol != Protocol::udp)) {
+  if (path == nullptr || path->id == PathId::router) {
+    return false;
+  }
+  // A proxy passes the relay's datagrams on unchanged.
+  const Endpoint origin =
+      path->proxy != Address{} && source.address == path->proxy ? path->remote : source;
+  if (path->is_relay() ? origin.address != path->remote.address
+                       : origin.protocol != Protocol::udp) {
     return false;
   }
   if (datagram.type == call::MediaType::packet) {
-    handle_packet(now, *path, source, datagram.payload);
+    handle_packet(now, *path, origin, datagram.payload);
   } else if (datagram.type == call::MediaType::rendezvous) {
     handle_routed_packet(now, datagram.payload, nullptr);
   } else if (path->is_relay()) {
-    handle_relay_notice(now, *path, source, datagram);
+    handle_relay_notice(now, *path, origin, datagram);
   }
   return true;
 }

@@ -1,5 +1,8 @@
 #include "peer/call/path_set.hpp"
 
+#include "protocol/call/messages.pb.h"
+#include "wire/protobuf.hpp"
+
 namespace cedarline::peer {
 namespace {
 
@@ -186,9 +189,48 @@ void PathSet::send_frame(TimePoint now, Path& path, const Endpoint& destination,
     datagram.bind_tag = call::compute_bind_tag(path.secret, path.token, *path.cookie);
   }
   path.is_released = datagram.type == call::RelayType::closing_data;
+  if (update_proxy(now, path)) {
+    if (path.proxy != Address{}) {
+      const wire::Writer encoded = call::encode_datagram(datagram);
+      call::Reservation message;
+      message.mutable_proxied()->set_relay(destination.address.to_integer());
+      message.mutable_proxied()->set_datagram(encoded.get_view().data(), encoded.size());
+      context_.port.send_message(now, context_.port.connect(now, path.proxy),
+                                 link::Channel::relay_server, wire::serialize_message(message));
+    }
+    return;
+  }
   context_.send_to_supernode(now, link::ServerKind::relay, destination,
                              call::encode_datagram(datagram).get_view(),
                              path.has_relay_answered ? Duration{} : now - path.creation_time);
+}
+
+// The callee may run any relay that it names. A relay-only callee accepts none of the caller's.
+bool PathSet::update_proxy(TimePoint now, Path& path) const {
+  if (context_.peer.config.allows_direct_media || path.is_own) {
+    return false;
+  }
+  const overlay::AddressList& attachments = context_.attachments.get_attachments();
+  path.is_attachment =
+      path.is_attachment || std::ranges::count(attachments, path.remote.address) > 0;
+  if (path.is_attachment || attachments.empty()) {
+    return !path.is_attachment;
+  }
+  const auto current = std::ranges::find(attachments, path.proxy);
+  const TimePoint silence_start_time =
+      std::max({path.probe_timer.get_first_send_time(), path.proxy_time, path.receive_time});
+  // Successive relays get different proxies, so that no one supernode carries both paths.
+  std::size_t index = to_underlying(path.id) / 2 - 1;
+  if (current != attachments.end()) {
+    if (!path.probe_timer.is_unanswered() ||
+        now < silence_start_time + get_loss_timeout(get_rtt(path))) {
+      return true;
+    }
+    index = current - attachments.begin() + 1;
+  }
+  path.proxy = attachments[index % attachments.size()];
+  path.proxy_time = now;
+  return true;
 }
 
 }  // namespace cedarline::peer

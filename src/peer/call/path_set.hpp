@@ -53,6 +53,11 @@ struct Path {
 
   /// Set while the relay may not yet know this end's address.
   std::optional<call::Cookie> cookie;
+  /// The attachment through which a relay-only caller reaches the callee's relay, and since when.
+  Address proxy;
+  TimePoint proxy_time = never;
+  /// The relay is, or was, an attachment of this end, so it knows this end's address.
+  bool is_attachment = false;
   bool has_relay_answered = false;
   /// A refusal is likely, and each change of the offers takes uplink from the audio.
   bool is_offered_after_grant = false;
@@ -161,6 +166,9 @@ class PathSet {
                   call::RelayType type);
 
  private:
+  /// Returns whether `path` needs a proxy, and then selects one, if there is an attachment.
+  bool update_proxy(TimePoint now, Path& path) const;
+
   CallContext& context_;
   call::CallKeys keys_;
   std::list<Path> paths_;

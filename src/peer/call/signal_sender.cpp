@@ -111,8 +111,8 @@ void SignalSender::send_signal(Schedule& schedule, Duration interval_min,
                                                   .user = user_,
                                                   .payload = payload});
     const overlay::AddressList& attachments = context_.attachments.get_attachments();
-    const bool sends_directly =
-        !is_address_hidden_ || absl::c_linear_search(attachments, route.endpoint.address);
+    const bool sends_directly = (!is_address_hidden_ && context_.peer.config.allows_direct_media) ||
+                                absl::c_linear_search(attachments, route.endpoint.address);
     if (sends_directly) {
       context_.send_to_supernode(
           now, link::ServerKind::supernode, route.endpoint, datagram.get_view(),

@@ -67,7 +67,7 @@ void Relay::handle_datagram(TimePoint now, const Endpoint& source, ByteView data
     return;
   }
   Reservation* reservation = find_reservation(parsed->token);
-  if (reservation == nullptr) {
+  if (reservation == nullptr || reservation->is_proxy()) {
     ++context_.drops.unauthenticated;
     // Anyone can cause this notice, so it must not displace those of reservations.
     validator_.send_notice(now, source, call::MediaType::unknown_reservation, parsed->token,
@@ -92,30 +92,38 @@ void Relay::handle_datagram(TimePoint now, const Endpoint& source, ByteView data
   }
   const Side other_side = side == Side::owner ? Side::guest : Side::owner;
   const End& receiver = reservation->ends[to_underlying(other_side)];
-  const bool has_fixed_rate = parsed->type == call::RelayType::fixed_rate_data;
-  reservation->has_fixed_rate = reservation->has_fixed_rate || has_fixed_rate;
-  if ((parsed->type == call::RelayType::data || has_fixed_rate) &&
-      !try_activate(now, *reservation)) {
+  if (!try_use_reservation(now, *reservation, parsed->type)) {
     // Standbys are overbooked. Both ends learn from their next packet that this one is void.
-    erase_reservation(reservation->token);
     validator_.send_notice(now, source, call::MediaType::unknown_reservation, parsed->token,
                            TrafficClass::relay_setup);
-    return;
+  } else if (receiver.endpoint) {
+    const call::MediaDatagram forwarded{.type = call::MediaType::packet,
+                                        .token = call::replace_side(parsed->token, other_side),
+                                        .payload = parsed->payload};
+    forward_datagram(now, *reservation, sender, *receiver.endpoint,
+                     call::encode_datagram(forwarded).get_view());
   }
-  const std::size_t size = ip_udp_header_size + call::prefix_size + parsed->payload.size();
-  if (!receiver.endpoint || context_.drops_forwarded_traffic) {
-    return;
+}
+
+bool Relay::try_use_reservation(TimePoint now, Reservation& reservation, call::RelayType type) {
+  const bool has_fixed_rate = type == call::RelayType::fixed_rate_data;
+  reservation.has_fixed_rate = reservation.has_fixed_rate || has_fixed_rate;
+  if ((type == call::RelayType::data || has_fixed_rate) && !try_activate(now, reservation)) {
+    erase_reservation(reservation.token);
+    return false;
   }
-  const auto traffic_class = admit_packet(now, *reservation, sender, size);
-  if (!traffic_class) {
-    return;
+  return true;
+}
+
+void Relay::forward_datagram(TimePoint now, const Reservation& reservation, End& sender,
+                             const Endpoint& destination, ByteView datagram) {
+  const std::size_t size = ip_udp_header_size + datagram.size();
+  if (const auto traffic_class = context_.drops_forwarded_traffic
+                                     ? std::nullopt
+                                     : admit_packet(now, reservation, sender, size)) {
+    sender.byte_count += size;
+    context_.transport.send_in_class(destination, datagram, *traffic_class);
   }
-  sender.byte_count += size;
-  const call::MediaDatagram forwarded{.type = call::MediaType::packet,
-                                      .token = call::replace_side(parsed->token, other_side),
-                                      .payload = parsed->payload};
-  context_.transport.send_in_class(*receiver.endpoint, call::encode_datagram(forwarded).get_view(),
-                                   *traffic_class);
 }
 
 void Relay::forward_rendezvous(TimePoint now, const Endpoint& source,
@@ -211,6 +219,10 @@ bool Relay::try_bind(TimePoint now, const Endpoint& source, const call::RelayDat
 
 void Relay::handle_message(TimePoint now, const link::Message& message) {
   const auto request = wire::parse_message<call::Reservation>(message.payload);
+  if (request && request->has_proxied()) {
+    handle_proxy_request(now, message, request->proxied());
+    return;
+  }
   const auto secret =
       request ? wire::parse_fixed_field<crypto::ShortKey>(request->secret()) : std::nullopt;
   if (!secret || !message.session) {
@@ -225,7 +237,9 @@ void Relay::handle_message(TimePoint now, const link::Message& message) {
         (has_uplink_for(request->purpose()) ||
          (request->accepts_rate_limit() && has_uplink_for_rate_limited_call()));
     if (is_admitted) {
-      Reservation& reservation = add_reservation(now, message, *secret, false);
+      Reservation& reservation =
+          add_reservation(now, message, call::derive_token(*secret, Side::owner), false);
+      reservation.secret = *secret;
       if (const call::Token token{request->rendezvous_token()}; token != call::Token{}) {
         reservation.rendezvous_token = token;
         token_by_rendezvous_[token] = reservation.token;
@@ -254,7 +268,7 @@ void Relay::reserve_provisionally(TimePoint now, const link::Message& message,
   if ((replaced == nullptr || replaced->provisional_expiry) &&
       can_admit(call::Reservation::FIRST_PATH) &&
       find_reservation(call::derive_token(secret, Side::owner)) == nullptr) {
-    add_reservation(now, message, secret, true);
+    add_reservation(now, message, call::derive_token(secret, Side::owner), true).secret = secret;
   }
 }
 
@@ -304,7 +318,7 @@ const Relay::Reservation* Relay::find_reservation_to_replace(UserId owner) {
 }
 
 Relay::Reservation& Relay::add_reservation(TimePoint now, const link::Message& request,
-                                           const crypto::ShortKey& secret, bool is_provisional) {
+                                           call::Token token, bool is_provisional) {
   const UserId owner = request.session->user;
   if (const Reservation* replaced = find_reservation_to_replace(owner)) {
     erase_reservation(replaced->token);
@@ -312,7 +326,6 @@ Relay::Reservation& Relay::add_reservation(TimePoint now, const link::Message& r
   if (reservations_.empty()) {
     period_start_ = now;
   }
-  const call::Token token = call::derive_token(secret, Side::owner);
   index_by_token_[token] = reservations_.size();
   tokens_by_owner_[owner].push_back(token);
   reservations_.push_back(
@@ -321,7 +334,6 @@ Relay::Reservation& Relay::add_reservation(TimePoint now, const link::Message& r
        .provisional_expiry =
            is_provisional ? std::optional(now + call::provisional_duration) : std::nullopt,
        .token = token,
-       .secret = secret,
        .owner = owner,
        .charge_kbps = is_provisional ? 0 : standby_charge_kbps});
   add_to_totals(reservations_.back(), 1);
@@ -382,6 +394,16 @@ void Relay::handle_timeout(TimePoint now) {
 void Relay::handle_drain_started(TimePoint now) { repeat_draining_notices(now); }
 
 void Relay::send_draining_notices(TimePoint now, const Reservation& reservation) {
+  // The client of a proxy is the other relay's guest. A drain moves it with its attachment.
+  if (reservation.is_proxy()) {
+    if (reservation.is_rate_limited()) {
+      validator_.send_notice(now, *reservation.ends[to_underlying(Side::owner)].endpoint,
+                             call::MediaType::draining,
+                             call::replace_side(reservation.token, Side::guest),
+                             TrafficClass::relay_setup, call::rate_limit_payload);
+    }
+    return;
+  }
   for (const Side side : {Side::owner, Side::guest}) {
     if (const auto& endpoint = reservation.ends[to_underlying(side)].endpoint) {
       validator_.send_notice(

@@ -24,6 +24,9 @@ class Relay final : public overlay::SupernodeComponent, private link::Handler {
 
   /// Takes the datagrams of wire::Family::relay that are not CallRouter::is_signal.
   void handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram);
+  /// Returns false unless `datagram`, of wire::Family::media, is another relay's for a proxied
+  /// path.
+  bool try_handle_proxied_reply(TimePoint now, const Endpoint& source, ByteView datagram);
 
   void handle_timeout(TimePoint now) override;
   TimePoint poll_timeout() const override;
@@ -54,7 +57,13 @@ class Relay final : public overlay::SupernodeComponent, private link::Handler {
   /// The uplink that a call in progress holds. Below `full`, the call is told to move.
   enum class Guarantee : std::uint8_t { full, low, none };
 
+  /// Of a proxied path (relay_proxy.cpp): whether the other relay has sent anything.
+  enum class ProxyState : std::uint8_t { none, unanswered, answered };
+
   struct Reservation {
+    End& get_owner() { return ends[to_underlying(call::Side::owner)]; }
+    End& get_guest() { return ends[to_underlying(call::Side::guest)]; }
+    bool is_proxy() const { return proxy_state != ProxyState::none; }
     bool holds_full_rate() const { return active_expiry && guarantee == Guarantee::full; }
     bool is_rate_limited() const { return active_expiry && guarantee != Guarantee::full; }
 
@@ -75,14 +84,21 @@ class Relay final : public overlay::SupernodeComponent, private link::Handler {
     double charge_kbps = 0;
     /// The low rate would cost its call frames, and costs others only quality.
     bool has_fixed_rate = false;
+    ProxyState proxy_state = ProxyState::none;
   };
 
   void handle_message(TimePoint now, const link::Message& message) override;
   bool has_uplink_for(call::Reservation::Purpose purpose) const;
   bool accepts_reservations() const;
   bool has_uplink_for_rate_limited_call() const;
-  Reservation& add_reservation(TimePoint now, const link::Message& request,
-                               const crypto::ShortKey& secret, bool is_provisional);
+  Reservation& add_reservation(TimePoint now, const link::Message& request, call::Token token,
+                               bool is_provisional);
+  void handle_proxy_request(TimePoint now, const link::Message& message,
+                            const call::ProxiedDatagram& request);
+  /// Activates the reservation for a call's audio. Returns false, having erased it, if that fails.
+  bool try_use_reservation(TimePoint now, Reservation& reservation, call::RelayType type);
+  void forward_datagram(TimePoint now, const Reservation& reservation, End& sender,
+                        const Endpoint& destination, ByteView datagram);
   void erase_reservation(call::Token token);
   Reservation* find_reservation(call::Token token);
   /// Returns nothing while `owner` is below reservations_per_user_max.

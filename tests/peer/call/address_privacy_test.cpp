@@ -1,4 +1,5 @@
 #include "peer/call/call_fixture.hpp"
+#include "wire/protobuf.hpp"
 
 namespace cedarline::test {
 namespace {
@@ -103,24 +104,96 @@ TEST_F(ThirdPartyTest, ExpectedFailureReceivesNothing) {
 }
 
 struct RelayOnlyCalleeTest : AddressPrivacyTest {
-  RelayOnlyCalleeTest() { world.config.allows_direct_media = false; }
+  RelayOnlyCalleeTest() { callee.is_relay_only = true; }
   ~RelayOnlyCalleeTest() override { EXPECT_EQ(leaked_datagram_count, 0); }
 };
 
-// journal/bug-caller-learns-callee-address.md. The callee may run the supernodes that it names.
-TEST_F(RelayOnlyCalleeTest, ExpectedFailureRelayOnlyCallerSendsNothingToTheCalleesSupernodes) {
-  const overlay::AddressList callee_supernodes = list_supernodes(3);
-  int datagram_count = 0;
+/// The callee may run any supernode that it names, so only the caller's attachments may see it.
+struct RelayOnlyCallerTest : RelayOnlyCalleeTest {
+  RelayOnlyCallerTest() {
+    caller.is_relay_only = true;
+    is_lost = [this](const Packet& packet) {
+      exposed_datagram_count +=
+          packet.source == caller.host.address && !is_of_caller(packet.destination.address) ? 1 : 0;
+      return false;
+    };
+  }
+  ~RelayOnlyCallerTest() override { EXPECT_EQ(exposed_datagram_count, 0); }
+
+  int exposed_datagram_count = 0;
+};
+
+TEST_F(RelayOnlyCallerTest, SendsNothingToTheCalleesSupernodes) {
+  connect_call();
+  stream_audio(20s);
+  expect_gaps_below(50ms);
+}
+
+TEST_F(RelayOnlyCallerTest, ConnectsAtRoundTripsOf400Milliseconds) {
+  network.one_way_delay = 200ms;
+  start_ringing();
+  run_command(callee, CommandKind::answer);
+  stream_audio(20s);
+  expect_gaps_below(50ms);
+}
+
+// journal/bug-caller-learns-callee-address.md
+TEST_F(RelayOnlyCallerTest, ExpectedFailureConnectsAtRoundTripsOf700Milliseconds) {
+  network.one_way_delay = 350ms;
+  start_ringing();
+}
+
+TEST_F(RelayOnlyCallerTest, SurvivesTheLossOfOneRelayAfterAnother) {
+  connect_call();
+  for (int index = 0; index < 3; ++index) {
+    supernodes.erase(caller.path.relays.front());
+    stream_audio(4s);
+  }
+  expect_gaps_below(250ms);
+}
+
+TEST_F(RelayOnlyCallerTest, HidesFromACalleeThatIsNotRelayOnly) {
+  callee.is_relay_only = false;
+  can_punch = true;
+  world.supernode_addresses.clear();  // Or the caller would choose spares of its own among them.
+  connect_call();
+  stream_audio(10s);
+  expect_gaps_below(50ms);
+  leaked_datagram_count = 0;  // This callee may use the caller's relay.
+}
+
+TEST_F(RelayOnlyCallerTest, ProxySendsLittleToAnAddressThatNeverAnswers) {
+  sign_in_both();
+  const Address third_party{500, 1};
+  std::size_t byte_count = 0;
   is_lost = [&](const Packet& packet) {
-    if (packet.source == caller.host.address) {
-      datagram_count +=
-          static_cast<int>(std::ranges::count(callee_supernodes, packet.destination.address));
-    }
+    byte_count += packet.destination.address == third_party ? packet.datagram.size() : 0;
     return false;
   };
+  const Bytes payload(200, 0);
+  const wire::Writer datagram =
+      call::encode_datagram(call::RelayDatagram{.token = call::Token{7}, .payload = payload});
+  call::Reservation message;
+  message.mutable_proxied()->set_relay(third_party.to_integer());
+  message.mutable_proxied()->set_datagram(datagram.get_view().data(), datagram.size());
+  for (int index = 0; index < 500; ++index) {
+    caller.port.send_message(network.now,
+                             caller.port.connect(network.now, get_supernode_address(0)),
+                             link::Channel::relay_server, wire::serialize_message(message));
+    network.run_for(20ms);
+  }
+  EXPECT_GT(byte_count, 0);
+  EXPECT_LT(byte_count, 10'000);
+}
+
+TEST_F(RelayOnlyCallerTest, LossOfEitherProxyCostsNoLongGap) {
   connect_call();
-  stream_audio(1s);
-  EXPECT_EQ(datagram_count, 0);
+  for (std::uint32_t index = 0; index < 2; ++index) {
+    stream_audio(10s);
+    supernodes.erase(get_supernode_address(index));
+  }
+  stream_audio(10s);
+  expect_gaps_below(1s);
 }
 
 TEST_F(RelayOnlyCalleeTest, KeepsAStandbyWhileOneRelayAfterAnotherIsLost) {

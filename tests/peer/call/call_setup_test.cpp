@@ -310,8 +310,14 @@ TEST_F(CallCostTest, PunchedCallOnAWideAreaNetworkAddsHedgesAndTheStandbyRelay) 
 }
 
 TEST_F(CallCostTest, RelayOnlyCallAcknowledgesEachChangeOnce) {
-  world.config.allows_direct_media = false;
+  callee.is_relay_only = true;
   EXPECT_EQ(count_supernode_datagrams(100us), 14);
+}
+
+// It includes the links between the two ends' supernodes, which later calls share.
+TEST_F(CallCostTest, RelayOnlyCallerAddsAHopToEachDatagram) {
+  caller.is_relay_only = callee.is_relay_only = true;
+  EXPECT_EQ(count_supernode_datagrams(100us), 34);
 }
 
 TEST_F(CallCostTest, FailedPunchLeavesTheStatesToTheRelay) {
