@@ -61,7 +61,17 @@ void sign_config(const crypto::Suite& suite, const crypto::SigningKeyPair& previ
     message.mutable_signers()->DeleteSubrange(0, message.signers_size() - signers_max);
     message.mutable_signers(0)->clear_endorsement();
   }
-  message.set_description(build_description(config).SerializeAsString());
+  Description description = build_description(config);
+  if (overlay::History history = config.history;
+      history.number != 0 && message.signers_size() > 1) {
+    sign_history(suite, keys,
+                 {.signing_key = keys.public_key, .signed_form = wire::serialize_message(message)},
+                 history);
+    *description.mutable_history() =
+        wire::parse_message<SignedNetwork>(history.signed_form).value();
+    description.mutable_history()->clear_signers();
+  }
+  message.set_description(description.SerializeAsString());
   sign_document(suite, keys, description_label, message);
   if (message.ByteSizeLong() > signed_form_size_max) {
     throw InputError(fmt::format(
@@ -100,6 +110,14 @@ std::optional<overlay::NetworkConfig> verify_config(const crypto::Suite& suite,
   // A replica cannot verify the history of a key that has been replaced.
   if (*key == trusted.signing_key || verify_history(suite, *key, trusted.history.signed_form)) {
     config.history = trusted.history;
+  }
+  if (description->has_history()) {
+    SignedNetwork signed_history = description->history();
+    *signed_history.mutable_signers() = message->signers();
+    if (auto history = verify_history(suite, *key, wire::serialize_message(signed_history));
+        history && history->get_version() >= config.history.get_version()) {
+      config.history = std::move(*history);
+    }
   }
   return config;
 }

@@ -21,7 +21,7 @@ void sign_config(const crypto::Suite& suite, const crypto::SigningKeyPair& previ
 /// Returns the configuration in `signed_form`, whatever its serial, if the signing key of `trusted`
 /// or a successor has signed it. The password cost is that of `trusted`, and so is the address of a
 /// host name that both have: the local resolver outranks the signer's. So is the history, unless
-/// a replaced key has signed it.
+/// a replaced key has signed it, or `signed_form` carries a later one.
 std::optional<overlay::NetworkConfig> verify_config(const crypto::Suite& suite,
                                                     const overlay::NetworkConfig& trusted,
                                                     ByteView signed_form);

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/result.hpp"
+#include "protocol/network/signed_history.hpp"
 
 namespace cedarline::network {
 namespace {
@@ -35,6 +36,26 @@ TEST_F(SignedNetworkTest, EveryCorruptedOrTruncatedFormIsRejected) {
     corrupted[index] ^= 0x10;
     EXPECT_FALSE(verify_config(suite_, first_, corrupted)) << index;
     EXPECT_FALSE(verify_config(suite_, first_, ByteView(form).first(index))) << index;
+  }
+}
+
+TEST_F(SignedNetworkTest, ClientHasAHistoryThroughoutTheReplacementOfTheKey) {
+  overlay::NetworkConfig client = sign_next_config(first_, 0, 0);
+  client.history = {.number = 100, .replica_count = 3};
+  sign_history(suite_, derive_keys(0), client, client.history);
+  const overlay::NetworkConfig replaced = sign_next_config(client, 0, 1);
+  // The replaced key may have leaked, and signed this.
+  client.history.number = 200;
+  sign_history(suite_, derive_keys(0), client, client.history);
+  // The client may miss the configuration that replaced the key.
+  for (const auto& config : {replaced, sign_next_config(replaced, 1, 1)}) {
+    const overlay::History history =
+        verify_config(suite_, client, config.signed_form).value().history;
+    EXPECT_EQ(history.number, 100);
+    // A replica that was rolled back has the previous key.
+    for (const std::uint8_t index : {0, 1}) {
+      EXPECT_TRUE(verify_history(suite_, derive_keys(index).public_key, history.signed_form));
+    }
   }
 }
 
