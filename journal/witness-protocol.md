@@ -35,6 +35,23 @@ Two traps, each with a test that fails without its rule:
 
 A lease is not kept across a restart of the process, although the model allows it within one boot. The patch reboots machines, so it would gain nothing there.
 
+## Traffic
+
+The target is 50 kbit/s on average. The draft's 33 kbit/s assumed one permit for each call, but `answer` needs a fresh one. `scenarios/cases/witness-traffic.toml` has 13.9 calls a second
+in one shard, and its witnesses sent 25.5 kbit/s over the run, or 28 during the outage. With many shards a call asks two rosters, so a shard of 100,000 users would take 56.
+
+| Option | kbit/s in an outage (calculated) | Cost |
+|---|---|---|
+| Supernodes cache members' keys, and answers omit them | 43 to 50 | A second answer format, and a cache that is cold when an outage begins |
+| The first round asks 24 members | 43 | With 70% rebooted, some percent of rings need a second round |
+| **Shards split at 80,000** | 45 | None at 8M or 30M online: halving gives 128 and 512 shards with either limit |
+
+Storms exceed the average for their duration, mostly through confirmations. Single runs during development gave means of 3 (`long-outage`), 15 (`shared-patch`),
+39 (`slow-replica-links`), 25 to 80 (`pool-loss-without-quorum`) and 78 to 213 kbit/s (`flash-storm`, in which confirmations run at their rate limit).
+
+A plain token bucket wasted that limit. At five times the rate, two witnesses had only 21% of their answers in common, so nobody got 13. The nonce now sets
+a request's share of the burst, and they have over 80% in common.
+
 ## Rule by rule
 
 Each of 34 one-line changes of the sources, most named after a variant of the model, was built once and failed `witness_test`, `witness_protocol_test` or `supernode_roster_test`.

@@ -20,6 +20,13 @@ static_assert(2 * (permit_rate.burst_units +
 /// Between two contacts that are further apart, the directory may have been down.
 constexpr Duration contact_gap_max = 2min;
 
+/// The nonce decides how much of the burst a request may use. So overloaded witnesses all drop the
+/// same requests, and the others still get a quorum.
+Rate scale_burst(const Rate& rate, const Nonce& nonce) {
+  const double share = 0.25 + 0.75 * (UINT8_MAX - nonce.front()) / UINT8_MAX;
+  return {rate.units_per_second, rate.burst_units * share};
+}
+
 }  // namespace
 
 Witness::Witness(TimePoint start_time, const overlay::Environment& environment,
@@ -207,8 +214,9 @@ void Witness::handle_request(TimePoint now, const Endpoint& source, const Witnes
                                  membership->range.contains(question.caller.user))) {
     return;
   }
-  if (!(proof ? confirmation_limiter_.try_consume(now, confirmation_rate, source.address.ip)
-              : permit_limiter_.try_consume(now, permit_rate, source.address.ip))) {
+  if (!(proof ? confirmation_limiter_ : permit_limiter_)
+           .try_consume(now, scale_burst(proof ? confirmation_rate : permit_rate, question.nonce),
+                        source.address.ip)) {
     return;
   }
   if (proof && !verify_ticket_proof(environment_.suite, network_.ticket_keys, *proof, question)) {

@@ -4,11 +4,13 @@ import contextlib
 import itertools
 import signal
 import socket
+from collections.abc import Iterator
+from pathlib import Path
 
 import pytest
 
-from driver import (BASE_PORTS, Network, connect_call, is_running, make_password, wait_for_audio,
-                    wait_until)
+from driver import (BASE_PORTS, Message, Network, Peer, connect_call, is_running, make_password,
+                    wait_for_audio, wait_until)
 
 SUPERNODE_COUNT = 64
 COVERAGE_DEADLINE = 120.0
@@ -16,7 +18,7 @@ RECOVERY_TIMEOUT = 90.0
 
 
 @pytest.fixture
-def base_port():
+def base_port() -> Iterator[int]:
     """The first port of two adjacent ranges, claimed as in `claim_port_range`."""
     for ports in itertools.pairwise(BASE_PORTS):
         with contextlib.ExitStack() as claims:
@@ -31,13 +33,13 @@ def base_port():
     raise OSError("no two adjacent port ranges are free")
 
 
-def ring_and_hang_up(caller, callee, user):
+def ring_and_hang_up(caller: Peer, callee: Peer, user: str) -> bool:
     """Return whether the call rang. Until the index has settled, it may fail cleanly."""
     reply = caller.try_command("call", user=user)
     if not reply["ok"]:
         return False
 
-    def find_events(peer, name):
+    def find_events(peer: Peer, name: str) -> list[Message]:
         return [event for event in peer.list_events(name) if event["call_id"] == reply["call_id"]]
 
     wait_until(lambda: find_events(callee, "ringing") or find_events(caller, "call_ended"))
@@ -47,7 +49,8 @@ def ring_and_hang_up(caller, callee, user):
     return bool(find_events(callee, "ringing"))
 
 
-def test_calls_ring_without_the_directory_but_never_on_a_replaced_device(tmp_path, base_port):
+def test_calls_ring_without_the_directory_but_never_on_a_replaced_device(
+        tmp_path: Path, base_port: int) -> None:
     with Network(tmp_path, "--supernodes", SUPERNODE_COUNT, "--base-port", base_port,
                  uses_claimed_ports=False) as network:
         ann, bob, old_eve = (network.start_user(user) for user in ("ann", "bob", "eve"))

@@ -66,6 +66,34 @@ TEST_F(WitnessTest, OneFloodingAddressLeavesAShareToTheOthers) {
   EXPECT_EQ(ask_for_callee(ann, 1), granted);
 }
 
+// With independent choices, a request would get about six answers from a roster, and need 13.
+TEST_F(WitnessTest, OverloadedWitnessesAnswerTheSameRequests) {
+  WitnessFixture other;
+  join_roster();
+  other.join_roster();
+  const link::SessionId session{ann, make_epoch(1)};
+  int answer_count = 0;
+  int common_count = 0;
+  for (int batch = 0; batch < 100; ++batch, other.now = now += 50ms) {
+    std::map<witness::Nonce, int> counts;
+    std::vector<witness::Nonce> nonces(100);
+    std::ranges::generate(nonces, [this] { return random.draw_bytes<sizeof(witness::Nonce)>(); });
+    for (WitnessFixture* fixture : {static_cast<WitnessFixture*>(this), &other}) {
+      std::shuffle(nonces.begin(), nonces.end(), random);
+      for (const witness::Nonce& nonce : nonces) {
+        fixture->source.address.ip = static_cast<std::uint32_t>(random());
+        if (fixture->send_inquiry({{witness::Purpose::ring, nonce, session, session}}) &&
+            batch >= 40) {
+          answer_count += fixture == this ? 1 : 0;
+          common_count += ++counts[nonce] == 2 ? 1 : 0;
+        }
+      }
+    }
+  }
+  EXPECT_NEAR(answer_count, 3 * 400, 100);
+  EXPECT_GT(common_count, 0.8 * answer_count);
+}
+
 // Tables
 
 TEST_F(WitnessTest, SignsOnlyOncePagesCoverTheRange) {

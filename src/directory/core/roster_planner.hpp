@@ -14,8 +14,8 @@ using RosterMonitors = std::map<std::uint64_t, RosterMonitor>;
 /// shard. One replica does so at a time. No safety rule depends on its choices.
 class RosterPlanner {
  public:
-  /// A shard splits above either.
-  static constexpr double shard_online_max = 100'000;
+  /// A shard splits above either. The first keeps a witness under 50 kbit/s during an outage.
+  static constexpr double shard_online_max = 80'000;
   static constexpr double shard_rows_max = 1'000'000;
 
   /// The caller holds the state's lock. Returns a creation, or the end of a roster that cannot be

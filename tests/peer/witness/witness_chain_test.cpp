@@ -3,9 +3,8 @@
 
 #include <gtest/gtest.h>
 
-#include "harness/engine/model_suite.hpp"
+#include "directory/core/roster_world.hpp"
 #include "protocol/witness/witness_request.hpp"
-#include "support/directory_world.hpp"
 #include "support/whole_peer.hpp"
 
 namespace cedarline::test {
@@ -15,19 +14,15 @@ using witness::fence_quorum;
 using witness::roster_size;
 
 /// The pool is exactly one roster, so every supernode is a member.
-class WitnessChainTest : public testing::Test, public DirectoryWorld {
+class WitnessChainTest : public testing::Test, public RosterWorld {
  protected:
-  WitnessChainTest() : DirectoryWorld(3, harness::get_model_suite()) {}
+  WitnessChainTest() : RosterWorld(0) {}
 
   void SetUp() override {
-    for (std::size_t index = 0; index < roster_size; ++index) {
-      const std::string name = "supernode" + std::to_string(index);
-      cluster.import_account({.name = name}, password);
-      members.push_back(&add_signed_in_peer(name, SupernodeMode::always));
-    }
+    members = add_supernodes(roster_size);
     ann = &add_signed_in_peer("ann");
     bob = &add_signed_in_peer("bob");
-    ASSERT_TRUE(wait_for_coverage());
+    ASSERT_TRUE(wait_for_coverage(2min));
   }
 
   WholePeer& add_peer(SupernodeMode mode = SupernodeMode::never) {
@@ -45,14 +40,14 @@ class WitnessChainTest : public testing::Test, public DirectoryWorld {
     return peer;
   }
 
-  bool wait_for_coverage() {
-    for (int second = 0; second < 120; ++second, network.run_for(1s)) {
-      if (cluster.replicas[0].directory->get_status(network.now).witnesses.coverage_ppm ==
-          directory::WitnessStatus::whole_ppm) {
-        return true;
-      }
+  std::vector<WholePeer*> add_supernodes(std::size_t count) {
+    std::vector<WholePeer*> supernodes;
+    while (supernodes.size() < count) {
+      const std::string name = "supernode" + std::to_string(peers.size());
+      cluster.import_account({.name = name}, password);
+      supernodes.push_back(&add_signed_in_peer(name, SupernodeMode::always));
     }
-    return false;
+    return supernodes;
   }
 
   bool wait_for_event(WholePeer& peer, EventKind kind, Duration timeout) {
@@ -191,11 +186,7 @@ TEST_F(WitnessChainTest, TakeoverWaitsUntilAWitnessPermitHasEnded) {
 }
 
 TEST_F(WitnessChainTest, MemberWithAFullDiskIsReplacedAndItsSuccessorCarriesCalls) {
-  for (int index = 0; index < 10; ++index) {
-    const std::string name = "spare" + std::to_string(index);
-    cluster.import_account({.name = name}, password);
-    add_signed_in_peer(name, SupernodeMode::always);
-  }
+  add_supernodes(10);
   for (WholePeer* member : members | std::views::take(10)) {
     member->disk_fault = DiskFault::read_only;
   }
@@ -209,6 +200,65 @@ TEST_F(WitnessChainTest, MemberWithAFullDiskIsReplacedAndItsSuccessorCarriesCall
   }
   network.run_for(2min);
   EXPECT_TRUE(try_ring(*bob, new_ann, "ann"));
+}
+
+TEST_F(WitnessChainTest, RosterOfARestoredDirectoryRefusesTheLostLogin) {
+  cluster.import_account({.name = "dan"}, password);
+  WholePeer& dan = add_signed_in_peer("dan");
+  const auto backup = cluster.create_backup();
+  ann->kill_process();
+  WholePeer& lost_ann = add_signed_in_peer("ann");
+  network.run_for(10s);
+  lost_ann.kill_process();
+  cluster.restore_backup(backup);
+  ASSERT_TRUE(wait_for_coverage(2min));
+  ASSERT_EQ(load_table().get_rosters().rbegin()->second.history_number(), 1000U);
+  kill_directory();
+  EXPECT_TRUE(try_ring(dan, *bob, "bob"));
+  lost_ann.start_process();
+  EXPECT_FALSE(try_ring(lost_ann, *bob, "bob"));
+}
+
+TEST_F(WitnessChainTest, CallNeedsBothHalvesOfASplitShard) {
+  constexpr std::size_t scripted_count = 11;
+  add_supernodes(2 * roster_size - scripted_count);
+  // These claim the clients of a full shard. They are far from a quorum, and sign no permit.
+  add_witnesses(scripted_count);
+  primary_client_count = 8000;
+  for (ScriptedWitness& witness : witnesses) {
+    witness.role = Role::supernode;
+  }
+  for (int batch = 0; batch < 21; ++batch) {
+    add_rows(4000);
+  }
+  const auto is_in_lower_half = [](const std::string& user) {
+    return to_underlying(crypto::derive_user_id(user)) <= UINT64_MAX / 2;
+  };
+  std::string user = "dan";
+  while (is_in_lower_half(user) == is_in_lower_half("bob")) {
+    user += "n";
+  }
+  cluster.import_account({.name = user}, password);
+  WholePeer& caller = add_signed_in_peer(user);
+  ASSERT_TRUE(wait_until(
+      [&] {
+        const directory::RosterTable table = load_table();
+        return std::ranges::all_of(
+            table.get_rosters() | std::views::values, [](const auto& roster) {
+              return directory::get_share(directory::get_range(roster)) == 0.5;
+            });
+      },
+      5min));
+  kill_directory();
+  EXPECT_TRUE(try_ring(caller, *bob, "bob"));
+  for (const directory::RosterTable table = load_table();
+       const auto& roster : table.get_rosters() | std::views::values) {
+    network.filter = [position = roster.position()](const Packet& packet) {
+      const auto request = witness::parse_witness_request(packet.datagram);
+      return !request || request->roster.position != position;
+    };
+    EXPECT_FALSE(try_ring(caller, *bob, "bob"));
+  }
 }
 
 }  // namespace
