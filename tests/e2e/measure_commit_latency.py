@@ -48,9 +48,9 @@ def measure_layout(directory: Path, layout: str) -> dict[str, object]:
                                 for name, value in zip(COUNTERS, before))
         measured, = (event for event in map(json.loads, output.splitlines())
                      if event["event"] == "measured")
-        return {"layout": layout, "leader_commit_ms": round(1000 * seconds / entry_count, 1),
-                "kept_leader": leader.get_health()["is_leader"],
-                "sign_in_ms": measured["sign_in_latency_ms"]}
+        has_kept_leader = leader.get_health()["is_leader"]
+    return {"layout": layout, "leader_commit_ms": round(1000 * seconds / entry_count, 1),
+            "kept_leader": has_kept_leader, "sign_in_ms": measured["sign_in_latency_ms"]}
 
 
 def main() -> None:

@@ -64,7 +64,7 @@ def print_measurements(replica_count: int, trial_count: int) -> None:
                 samples[name].append(duration)
         if replica_count % 2 == 0:
             for lost, stop_interval in itertools.product(cluster.replicas, (0, 3)):
-                samples[f"all stopped {stop_interval} s apart and one lost, until all serve"].append(
+                samples[f"stops {stop_interval} s apart and one lost, until all serve"].append(
                     measure_lost_host(cluster, lost, stop_interval))
         cluster.check_durability()
     for name, values in samples.items():

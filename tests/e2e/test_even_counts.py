@@ -1,14 +1,15 @@
 """Four and six replicas serve with no operator although a host never returns."""
 
-import json
 import signal
 import time
 from pathlib import Path
 
 import pytest
 
-from cluster import Cluster, Replica, kill_replicas, start_replicas, wait_until_serving
-from driver import Network, run_cedarline, wait_until
+from administration import Admin
+from cluster import (RECOVERY_TIMEOUT, Cluster, Replica, kill_replicas, start_replicas,
+                     wait_until_serving)
+from driver import Network, wait_until
 from test_absent_replicas import query_status
 from test_resize import add_replicas, remove_replicas
 
@@ -66,8 +67,7 @@ def test_six_replicas_serve_and_restart_without_a_site(cluster: Cluster) -> None
     writer = cluster.start_writer(remaining[0])
     wait_until(lambda: cluster.try_write(writer))
     for replica in remaining:
-        wait_until(lambda: len(replica.list_events("configuration_stored")[-1]["participants"]) == 5,
-                   45)
+        wait_until(lambda: replica.get_metric("participants") == 5, RECOVERY_TIMEOUT)
     kill_replicas(remaining)
     start_within_deadline(remaining)
     cluster.check_durability()
@@ -91,21 +91,16 @@ def test_two_empty_disks_wait_for_the_missing_replica(cluster: Cluster) -> None:
 
 @pytest.mark.parametrize("cluster", [4], indirect=True)
 def test_check_reboot_passes_only_if_a_majority_remains(cluster: Cluster) -> None:
-    def check_reboot(index: int) -> tuple[int, str]:
-        result = run_cedarline("admin", "--network", cluster.directory / "network.toml", "--key",
-                               cluster.directory / "admin-key.toml", "--json", "check-reboot", index)
-        return result.returncode, result.stdout + result.stderr
-
-    wait_until(lambda: all(check_reboot(index)[0] == 0 for index in range(4)))
-    status, output = check_reboot(4)
-    assert status == 2 and "lists 4 replicas" in output
+    admin = Admin(cluster.directory)
+    wait_until(lambda: all(admin.try_command("check-reboot", index)["ok"] for index in range(4)))
+    result = admin.run_program("check-reboot", 4)
+    assert result.returncode == 2 and "lists 4 replicas" in result.stderr
     cluster.replicas[3].stop_process()
     for index in range(3):
-        status, output = check_reboot(index)
-        assert status == 1 and "a write needs 3" in json.loads(output)["message"]
-    wait_until(lambda: check_reboot(3)[0] == 0)
+        assert "a write needs 3" in admin.try_command("check-reboot", index)["message"]
+    wait_until(lambda: admin.try_command("check-reboot", 3)["ok"])
     kill_replicas(cluster.replicas)
-    assert check_reboot(3)[0] == 1
+    assert not admin.try_command("check-reboot", 3)["ok"]
 
 
 @pytest.mark.parametrize("cluster", [3, 5], indirect=True)
