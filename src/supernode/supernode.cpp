@@ -189,9 +189,11 @@ void Supernode::refuse_request(TimePoint now, const link::Message& message,
   fallback_.add_refused_request(now, message.session->user, body,
                                 message.source.address == gossip_.get_own_address());
   PoolView view = gossip_.get_view();
-  if (body.attach().has_total_loss()) {
-    view.erase_entries(
-        [&](const PoolView::Entry& entry) { return entry.update_time < now - tick_interval; });
+  const Duration loss_age = body.attach().total_loss_age_ms() * 1ms;
+  if (loss_age > Duration{}) {
+    view.erase_entries([&](const PoolView::Entry& entry) {
+      return entry.update_time < now - loss_age - total_loss_delay_min;
+    });
     // This peer's own attachments may have failed too, which it would notice a second later.
     if (now >= probe_time_ + tick_interval) {
       probe_time_ = now;
@@ -200,7 +202,7 @@ void Supernode::refuse_request(TimePoint now, const link::Message& message,
       }
     }
   }
-  attachment::AttachResponse refusal = build_refusal(context_.random, view);
+  attachment::AttachResponse refusal = build_refusal(context_.random, view, body.attach());
   if (gossip_.get_view().count_live_entries() == 0) {
     refusal.set_retry_after_ms(fallback_.scale_retry_after_ms(now, refusal.retry_after_ms()));
   }

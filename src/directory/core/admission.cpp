@@ -25,6 +25,10 @@ constexpr double booked_share = 0.9;
 constexpr Duration slot_early_tolerance = 250ms;
 /// Covers one failed attempt and the longest back-off after it.
 constexpr Duration slot_lifetime = 40s;
+/// Password sign-ins may pass the booked resumes at this fraction of the rate, which the headroom
+/// of the slots absorbs.
+constexpr int early_slot_spacing = 10;
+constexpr Duration early_slot_horizon = 3s;
 constexpr Duration backlog_max = 10min;
 /// Bounds the work that replaying an admitted request causes.
 constexpr std::uint32_t uncharged_count_max = 6;
@@ -93,7 +97,7 @@ AdmissionDecision Admission::decide_admission(TimePoint now, const Policy& polic
   if (!has_cookie && !has_slot && !(is_resume && controller_.is_saturated(now))) {
     return {Verdict::demand_cookie};
   }
-  return book_slot(now, client, work, queue_delay);
+  return book_slot(now, client, is_resume, queue_delay);
 }
 
 void Admission::record_expired_sign_in(TimePoint now, Duration queue_delay) {
@@ -178,7 +182,7 @@ void Admission::consume_capacity(TimePoint now) {
                   from_seconds(1 / limit_rate(OverloadController::capacity_max));
 }
 
-AdmissionDecision Admission::book_slot(TimePoint now, RecentClient& client, double work,
+AdmissionDecision Admission::book_slot(TimePoint now, RecentClient& client, bool is_resume,
                                        Duration queue_delay) {
   if (client.slot <= now) {
     if (last_slot_ > now + backlog_max) {
@@ -186,10 +190,19 @@ AdmissionDecision Admission::book_slot(TimePoint now, RecentClient& client, doub
       return {Verdict::refuse, random.draw_duration(1s, backlog_max)};
     }
     // A holder that returns among the clients whose sign-ins were dropped would be refused again.
-    last_slot_ = std::max({last_slot_, service_time_, now + queue_delay,
-                           controller_.get_dropped_backlog_end()}) +
-                 from_seconds(1 / limit_rate(booked_share * controller_.get_capacity(now) / work));
+    const TimePoint start = std::max(now + queue_delay, controller_.get_dropped_backlog_end());
+    const double work = is_resume ? resume_work : password_work;
+    const Duration interval =
+        from_seconds(1 / limit_rate(booked_share * controller_.get_capacity(now) / work));
+    last_slot_ = std::max({last_slot_, service_time_, start}) + interval;
     client.slot = last_slot_;
+    // A device that resumes can already call. One that needs its password cannot.
+    const TimePoint early_slot = std::max(last_early_slot_, start) + early_slot_spacing * interval;
+    if (is_resume) {
+      last_resume_slot_ = last_slot_;
+    } else if (early_slot < std::min(last_resume_slot_, now + early_slot_horizon)) {
+      client.slot = last_early_slot_ = early_slot;
+    }
   }
   return {Verdict::refuse, client.slot - now, encode_token(now, client.client_id, {client.slot})};
 }

@@ -110,7 +110,7 @@ class Admission {
   std::optional<Slot> verify_token(TimePoint now, std::uint64_t client_id,
                                    const AdmissionToken& token) const;
   bool has_capacity(TimePoint now, bool has_slot) const;
-  AdmissionDecision book_slot(TimePoint now, RecentClient& client, double work,
+  AdmissionDecision book_slot(TimePoint now, RecentClient& client, bool is_resume,
                               Duration queue_delay);
 
   const Authority& authority_;
@@ -121,6 +121,9 @@ class Admission {
   /// When the sign-ins admitted so far would have been served at the configured capacity.
   TimePoint service_time_ = TimePoint::min();
   TimePoint last_slot_ = TimePoint::min();
+  TimePoint last_resume_slot_ = TimePoint::min();
+  /// Of the password sign-ins that have passed the resumes.
+  TimePoint last_early_slot_ = TimePoint::min();
   RateLimiter tcp_limiter_;
   /// A direct-mapped cache.
   std::vector<RecentClient> recent_clients_ = std::vector<RecentClient>(recent_client_count);

@@ -85,7 +85,10 @@ void Attachments::fill_request(TimePoint now, const Attachment& entry,
                                       ? 2 * attachment::primary_keepalive_interval
                                       : referral_interval);
   }
-  request.set_has_total_loss(is_silent_ && !entry.is_confirmed());
+  if (is_silent_ && !entry.is_confirmed()) {
+    request.set_total_loss_age_ms(
+        std::clamp<Duration>(now - silence_time_, 1ms, attachment::retry_after_max) / 1ms);
+  }
   if (!has_primary_) {
     const Duration waiting_time = now - std::exchange(waiting_report_time_, now);
     request.set_waiting_ms(std::min(waiting_time, attachment::waiting_time_max) / 1ms);

@@ -280,7 +280,7 @@ void Attachments::publish_silence(TimePoint now) {
     is_silent_ = false;
     shortage_time_ = has_primary_ ? no_deadline : shortage_time_;
   } else if (entries_.count_entries(is_silent) > 1 && !std::exchange(is_silent_, true)) {
-    shortage_time_ = now;
+    shortage_time_ = silence_time_ = now;
   } else if (shortage_time_ == no_deadline &&
              entries_.count_entries(&Attachment::is_asked_to_leave) > 0) {
     shortage_time_ = now + drain_shortage_delay;

@@ -102,6 +102,8 @@ class Attachments final : public overlay::Component,
   TimePoint next_search_time_;
   RateLimiter probe_limiter_;
   TimePoint ping_time_ = TimePoint::min();
+  /// When is_silent_ was set.
+  TimePoint silence_time_;
   TimePoint next_referral_time_;
   TimePoint next_candidate_time_ = TimePoint::min();
   /// Up to here, the client had a primary or has reported that it had none.

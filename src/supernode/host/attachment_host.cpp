@@ -39,10 +39,13 @@ constexpr double standby_margin = 1.2;
 constexpr Duration rebalance_pause = 15s;
 constexpr double shortage_waiting_load = 0.1;
 
-void add_referrals(Random& random, const PoolView& view, attachment::AttachResponse& response) {
+void add_referrals(Random& random, const PoolView& view, const attachment::AttachRequest& request,
+                   attachment::AttachResponse& response) {
   for (const PoolView::Entry& entry : view.select_referrals(random, attachment::referrals_max)) {
-    // Refused clients would only add to the load of a supernode that must refuse them too.
-    if (entry.load->has_primary_slot || response.attachment_id() != 0) {
+    // Refused clients would only add to the load of a supernode that must refuse them too. One that
+    // has lost every attachment is admitted beyond the quota.
+    if (entry.load->has_primary_slot || response.attachment_id() != 0 ||
+        request.total_loss_age_ms() != 0) {
       response.add_referrals(entry.address.to_integer());
     }
   }
@@ -70,11 +73,12 @@ void return_audit_probe(TimePoint now, const overlay::Context& context, link::Po
 
 }  // namespace
 
-attachment::AttachResponse build_refusal(Random& random, const PoolView& view) {
+attachment::AttachResponse build_refusal(Random& random, const PoolView& view,
+                                         const attachment::AttachRequest& request) {
   attachment::AttachResponse response;
   response.set_retry_after_ms(
       random.draw_duration(refusal_retry_delay_min, refusal_retry_delay_max) / 1ms);
-  add_referrals(random, view, response);
+  add_referrals(random, view, request, response);
   return response;
 }
 
@@ -143,7 +147,7 @@ void AttachmentHost::handle_attach(TimePoint now, const link::Message& message,
   if (!entry) {
     port_.send_response(
         now, *message.request,
-        wire::serialize_message(build_refusal(context_.random, gossip_.get_view())));
+        wire::serialize_message(build_refusal(context_.random, gossip_.get_view(), request)));
     return;
   }
   if (request.mapping_test_delay_ms() != 0) {
@@ -177,7 +181,7 @@ void AttachmentHost::handle_attach(TimePoint now, const link::Message& message,
   }
   if (request.needs_referrals() || response.should_leave() || response.is_surplus_standby() ||
       request.is_primary() != response.is_primary()) {
-    add_referrals(context_.random, gossip_.get_view(), response);
+    add_referrals(context_.random, gossip_.get_view(), request, response);
   }
   if (request.needs_candidates()) {
     for (const Address& address :

@@ -14,7 +14,8 @@
 namespace cedarline::supernode {
 
 /// Returns a refusal with a retry time for this client alone, and referrals from `view`.
-attachment::AttachResponse build_refusal(Random& random, const PoolView& view);
+attachment::AttachResponse build_refusal(Random& random, const PoolView& view,
+                                         const attachment::AttachRequest& request);
 
 /// The serving end of the attachment protocol: admission, keepalives, probes and rebalancing.
 class AttachmentHost final : public overlay::SupernodeHost {

@@ -68,6 +68,20 @@ TEST_F(AdmissionTest, BookedSlotsDrainAtCapacityWithOneRetryEach) {
   EXPECT_LE(get_attempts_per_device(), 2);
 }
 
+TEST_F(AdmissionTest, PasswordSignInPassesTheBookedResumes) {
+  for (std::size_t index = 1; index < devices.size(); ++index) {
+    devices[index].restart_process();
+  }
+  network.run_for(2s);
+  SessionDevice& device = devices.front();
+  const std::string name = device.get_session().get_user_name();
+  device.session_record.reset();
+  device.restart_process();
+  device.start_command(make_sign_in(name));
+  EXPECT_TRUE(network.run_until([&] { return device.get_session().has_grant(); }, 5s));
+  EXPECT_LT(count_signed_in(), user_count / 2);
+}
+
 TEST_F(AdmissionTest, LiveReplicasTakeOverTheCapacityOfDeadOne) {
   cluster.kill_replica(0);
   network.run_for(6s);
