@@ -54,6 +54,15 @@ TEST_F(NoStaleRing, StrangerMustNotRingAnInvisibleUser) {
   expect_violation("no_stale_ring", "rang an invisible user");
 }
 
+TEST_F(NoStaleRing, StrangerMayRingAnInvisibleUserOnlyWhileThatUserDialsIt) {
+  add_command(1s, 1, {.kind = CommandKind::set_presence, .presence = Presence::invisible});
+  add_ring(5s, 0, {.call = call, .user = 1, .is_imported_stranger = true});
+  add_refused_call(4100ms, 1, {CallId{2}, 0}, ErrorCode::busy);
+  EXPECT_EQ(get_promise("no_stale_ring").violation_count, 0);
+  records.back().time = 4500ms;
+  expect_violation("no_stale_ring", "rang an invisible user");
+}
+
 TEST_F(NoStaleRing, HistoryThatDoesNotShowAStrangerAllowsTheRingOfAnInvisibleUser) {
   add_command(1s, 1, {.kind = CommandKind::set_presence, .presence = Presence::invisible});
   add_ring(5s, 0, {call, 1});

@@ -25,6 +25,7 @@ void NoStaleRing::handle_record(const Device& device, const record::CallDialed& 
   Dial& entry = dials_.get_or_add(dial.call, state_.get_time());
   entry.caller = &device;
   entry.user = dial.user;
+  latest_dials_[device.index] = dial.call;
   if (const User* callee = state_.find_user(dial.user);
       callee != nullptr && state_.is_hidden_from(*callee->current, device, dial)) {
     entry.hidden_dial = dial;
@@ -46,7 +47,8 @@ void NoStaleRing::handle_record(const Device& device, const record::Ringing& rin
   if (dial.ringing_device == nullptr || device.user->index != dial.user) {
     dial.ringing_device = &device;
   }
-  if (dial.hidden_dial && state_.is_hidden_from(device, *dial.caller, *dial.hidden_dial)) {
+  if (dial.hidden_dial && state_.is_hidden_from(device, *dial.caller, *dial.hidden_dial) &&
+      !is_dialing(device, *dial.caller->user)) {
     state_.add_violation(result_, device,
                          fmt::format("call {} of a stranger rang an invisible user", id));
   }
@@ -116,6 +118,15 @@ NoStaleRing::Rings::iterator NoStaleRing::end_ring(Rings::iterator ring) {
     }
   }
   return rings_.erase(ring);
+}
+
+// Two users who dial each other are connected by one of the calls, just after the other's reply.
+bool NoStaleRing::is_dialing(const Device& device, const User& callee) const {
+  const auto id = latest_dials_.find(device.index);
+  const Dial* dial = id == latest_dials_.end() ? nullptr : dials_.find_call(id->second);
+  return dial != nullptr && dial->user == callee.index &&
+         state_.get_active_time(device) <=
+             dial->reply_active_time.value_or(infinite_future) + late_action_threshold;
 }
 
 bool NoStaleRing::may_lack_ring_record(const Dial& dial) const {

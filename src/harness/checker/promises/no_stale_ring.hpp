@@ -44,11 +44,13 @@ class NoStaleRing : public Analyzer {
 
   /// Returns false if the verdict must wait, because the caller has been frozen.
   bool check_dial(CallId id, const Dial& dial);
+  bool is_dialing(const Device& device, const User& callee) const;
   bool may_lack_ring_record(const Dial& dial) const;
   void end_ring(const Device& device, CallId id);
   Rings::iterator end_ring(Rings::iterator ring);
 
   CallWindow<Dial> dials_{10s};
+  absl::flat_hash_map<DeviceIndex, CallId> latest_dials_;
   Rings rings_;
   PromiseResult result_{"no_stale_ring"};
 };
