@@ -16,7 +16,7 @@ std::string describe_cause(CallFailureCause cause, const std::string& user) {
     case CallFailureCause::directory_unavailable:
       return "neither the directory nor its witnesses permitted the ring in time";
     case CallFailureCause::no_supernode:
-      return "no supernode has accepted this peer";
+      return "this peer reaches no supernode";
     case CallFailureCause::no_media_path:
       return "neither a relay nor a direct path leads to " + user;
     case CallFailureCause::timeout:
@@ -255,7 +255,8 @@ Error OutgoingCall::describe_failure(EndCause cause) const {
 // the cause must then not show whether the callee is online.
 CallFailureCause OutgoingCall::find_failure_cause() const {
   const UserLocator& locator = signals_.get_locator();
-  if (reply_.empty() && context.attachments.get_attachments().empty()) {
+  if (reply_.empty() &&
+      (context.attachments.get_attachments().empty() || !signals_.has_reached_supernode())) {
     return CallFailureCause::no_supernode;
   }
   if (!reply_.empty()) {

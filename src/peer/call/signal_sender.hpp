@@ -33,6 +33,13 @@ class SignalSender {
   /// Returns the first supernodes through which the user has replied.
   overlay::AddressList list_replying_supernodes() const;
 
+  /// Returns whether any supernode has answered a signal or a lookup.
+  bool has_reached_supernode() const {
+    return locator_.is_user_listed().has_value() ||
+           std::ranges::any_of(routes_,
+                               [](const Route& route) { return route.last_notice.has_value(); });
+  }
+
   call::Token get_token() const { return token_; }
   UserLocator& get_locator() { return locator_; }
   const UserLocator& get_locator() const { return locator_; }
