@@ -29,7 +29,7 @@ Where the permit's round trip and half of the media path's exceed 1 s, every cal
 A slower source of permits would cost more. Each answer adds one log entry for each replica.
 
 The caller of a paused, replaced callee may report `call_connected` for one round trip, without audio, if it has missed its own notice too.
-A tester saw it without a directory too: `answer` fails, and the caller gets `call_connected` and then `permit_expired`. No test shows that.
+A tester saw it without a directory too: `answer` fails, and the caller gets `call_connected` and then `permit_expired`. With the caller's clock, `CallerIsConnectedExactlyIfAnAnswerWithoutTheDirectorySucceeds` finds no such time.
 
 Not built: reporting `call_connected` and sending audio at once, and holding back only the reply and the caller's audio. That should cost almost
 nothing, but a replaced session would be heard.

@@ -59,3 +59,8 @@ same output again: its inputs are then equal in any design.
 **Forged status replies.** `sign-network` signed the resize count of any reply with its nonce, and a count that no log has fences every replica. Replies now end
 with a tag under the root secret, which the operator's copy of the key file holds. The control port would have needed no new field, but the operator's host need
 not reach it. `test_sign_network_ignores_an_altered_status_reply` alters replies in a proxy.
+
+**A replaced signing key.** A client discarded the previous key's history with the new configuration, and fetched the new one later. In between, a rolled-back replica
+could acknowledge its writes: `test_replacement_of_the_signing_key_keeps_the_history` failed in 2 of 5 runs under load. Keeping the previous key's history would keep one that a thief of
+that key had signed. So the configuration now carries the history's description and signature, about 85 bytes (`ClientHasAHistoryThroughoutTheReplacementOfTheKey`).
+`EpochRangeTest` shows the limit of 2^22 logins.

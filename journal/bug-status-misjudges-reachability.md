@@ -1,6 +1,6 @@
-# `status` can misjudge whether clients reach a supernode
+# `status` misjudged whether clients reach a supernode
 
-Open. A tester (a model) found these on real processes in network namespaces. The first two affect only `status`, its exit code and the
+A tester (a model) found these on real processes in network namespaces. The first two affect only `status`, its exit code and the
 alerts; calls worked in each run.
 
 | Layout | `status` | Cause |
@@ -9,15 +9,17 @@ alerts; calls worked in each run.
 | One of two or three `--supernode always` peers is behind a stateful firewall | Counts it | Its gossip opens the firewall to its auditors. Clients attach to the others, so none complains |
 | The last supernode is evicted and unreachable | Counts it both as serving and as evicted | Its eviction is suspended, and an evicted address has no record for complaints |
 
-The tests of the first two are `StandingTest.ExpectedFailureSupernodeWithClientsCountsAlthoughMoreClientsAreFirewalled` and
-`FirewallTest.ExpectedFailureFirewalledOperatorSupernodeFailsItsAudit`; that of the third is `StandingTest.ExpectedFailureUnreachableSupernodeWithASuspendedEvictionDoesNotCount`.
+## Fixes
 
-## Why it is open
+| Layout | Fix | Rejected |
+|---|---|---|
+| Firewalled clients | A supernode reports how distant its farthest client is, and a complaint from no farther is void | Any client outweighs every complaint: one in the operator's private network proves nothing about the Internet. Only public clients count: a wholly private network has none |
+| A stateful firewall | An operator-run supernode without clients asks for a replica's dial-back. It is unreachable after 30 s without one, while the others have two clients | The dial-back alone: a router may forward only UDP, and an idle network would show no supernode. A lack of clients alone: an idle, healthy supernode has none |
+| A suspended eviction | The record outlasts the eviction, and the address counts only once | |
 
-A supernode in the operator's private network may have a few clients there, so one client cannot outweigh every complaint. Counts alone
-do not separate that layout from the first one here. The directory would need to know whether the attached clients come from public addresses.
+A wrong `--advertise` and an eviction now cause a warning.
 
-The second needs a probe from an address that the supernode has never contacted, such as a replica's dial-back on a new TCP connection, with its
-result in the log. The third needs records that outlast an eviction. None of these has been tried.
+**Tests.** The first two cases of `PoolStatusTest` failed before, with whole peers. They replace `ExpectedFailureFirewalledOperatorSupernodeFailsItsAudit`, which demanded one
+particular mechanism. The two expected failures of `StandingTest` pass. The tester's layouts were not repeated on real processes.
 
-**Also open, without a test.** A wrong host or port in `--advertise` is accepted. The peer then never serves, and prints no cause. Nor does an evicted one.
+**Limits.** A supernode that accepts only UDP and has no client counts as unreachable while others have clients. A firewalled one counts while no client is attached anywhere.
