@@ -68,6 +68,22 @@ VALID_STEPS = [("old", make_request(0, "create_account", {"password": "a"})),
                *make_login("new", 10, epoch=3)]
 
 
+@pytest.mark.parametrize("device, expected_rules", [("new", []), ("old", ["no_stale_ring.start"])])
+def test_only_the_latest_device_may_ring_before_its_resume(device: str,
+                                                           expected_rules: list[str]) -> None:
+    processes = {name: Process(f"{name}.1", "ann", 0) for name in ("old", "new")}
+    for name, step in VALID_STEPS:
+        if isinstance(step, Request):
+            processes[name].requests.append(step)
+        else:
+            processes[name].events.append(step)
+    restarted = Process(f"{device}.2", "ann", 20, processes[device].list_logins(), events=[
+        make_event(21, "ringing", call_id=7, user="bob")])
+    verdict = Verdict()
+    check_record(Record([*processes.values(), restarted]), verdict)
+    assert list(verdict.violations) == expected_rules
+
+
 @pytest.mark.parametrize("expected_rule, steps", [
     (None, [("new", make_request(11, "get_profile", {}, display_name="A")), *make_ring(8, 9)]),
     ("durability.contact",

@@ -61,7 +61,9 @@ def check_sessions(record: Record, verdict: Verdict) -> None:
         if request.outcome != "ok":
             continue
         rule, epoch = "no_stale_command", process.get_epoch(request.reply_time)
-        if request.command == "sign_in":
+        if request.command == "call":
+            epoch = record.get_session_epoch(process, request.reply_time)
+        elif request.command == "sign_in":
             rule, epoch = "epoch_order", request.replies[0]["epoch"]
         verdict.check_rule(f"single_session.{rule}",
                            request.send_time < record.get_replacement_time(process.user, epoch),
@@ -83,7 +85,8 @@ def check_rings(record: Record, verdict: Verdict) -> None:
     rings = set()
     for process, ring in record.list_events("ringing"):
         rings.add((ring.fields["call_id"], ring.fields["user"], process.user))
-        replacement_time = record.get_replacement_time(process.user, process.get_epoch(ring.time))
+        replacement_time = record.get_replacement_time(
+            process.user, record.get_session_epoch(process, ring.time))
         evidence = (process.name, ring, "replaced at", replacement_time)
         verdict.check_rule("no_stale_ring.start", ring.time < replacement_time, *evidence)
         if ring.time < replacement_time < math.inf:
@@ -96,7 +99,8 @@ def check_rings(record: Record, verdict: Verdict) -> None:
             is_callee_killed = any(
                 other.user == callee and request.send_time < other.end_time
                 and abs(other.end_time - request.reply_time) < RING_END_TOLERANCE
-                and other.get_epoch(other.end_time) for other in record.processes)
+                and record.get_session_epoch(other, other.end_time)
+                for other in record.processes)
             verdict.check_rule("no_stale_ring.callee_rang", is_callee_killed
                                or (request.replies[0]["call_id"], caller, callee) in rings,
                                process.name, request)

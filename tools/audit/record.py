@@ -134,6 +134,14 @@ class Record:
         return [(process, event) for process in self.processes
                 for event in process.list_events(name)]
 
+    def get_session_epoch(self, process: Process, time: float) -> int:
+        """Before its first grant, a process continues the last session of its state directory."""
+        device = process.name.rpartition(".")[0]
+        return process.get_epoch(time) or max(
+            (grant.epoch for grant in self.grants[process.user]
+             if process.inherited_logins and grant.time < process.start_time
+             and grant.process.name.rpartition(".")[0] == device), default=0)
+
     def get_replacement_time(self, user: str, epoch: int) -> float:
         """Return when a session above `epoch` was first acknowledged, or infinity."""
         return min((grant.time for grant in self.grants[user] if grant.epoch > epoch),
