@@ -66,6 +66,8 @@ enum class Confirmation : std::uint8_t {
 struct SessionInfo {
   std::string user_name;
   crypto::Ticket ticket;
+  /// Of the certificate's key, which signs presence records too.
+  crypto::Key device_seed{};
   /// Handed out with the grant, and kept only until Change::signed_in or session_resumed has been
   /// broadcast. The first attachments_max are the location hint. A restored session has none.
   std::vector<Address> supernodes;

@@ -43,7 +43,7 @@ class FuzzedAccount {
     const crypto::TicketClaims claims{crypto::derive_user_id(user_names.back()), Epoch{2},
                                       keys_.exchange.public_key, keys_.signing.public_key};
     ticket_ = crypto::issue_tickets(cluster_.suite, cluster_.keys.generations[0].ticket_keys,
-                                    cluster_.random, {&claims, 1})
+                                    cluster_.random, {&claims, 1}, keys_.signing)
                   .front();
     links_.set_ticket(&ticket_);
     host_.node = &links_;
@@ -182,6 +182,7 @@ class FuzzedAccount {
       }
       if (input_.ConsumeBool()) {
         record.ticket.claims.user = draw_user();
+        record.ticket.certificate.claims.user = record.ticket.claims.user;
         record.ticket.claims.epoch = record.version.epoch;
       }
       record.version.epoch = record.ticket.claims.epoch;

@@ -27,7 +27,8 @@ struct PresenceWorld {
     config.network.ticket_keys.assign(1, directory_keys.public_key);
     const crypto::TicketClaims claims{crypto::derive_user_id(name), Epoch{++accounts[name].epoch},
                                       keys.exchange.public_key, keys.signing.public_key};
-    return crypto::issue_tickets(*suite, directory_keys, random, {&claims, 1}).front();
+    return crypto::issue_tickets(*suite, directory_keys, random, {&claims, 1}, keys.signing)
+        .front();
   }
 };
 
@@ -171,6 +172,7 @@ struct PresenceDevice final : PresenceNode, overlay::AttachmentService, link::Ha
   void start_session() {
     directory.session = {.user_name = name,
                          .ticket = ticket,
+                         .device_seed = keys.signing.seed,
                          .list_version = world.accounts[name].get_granted_list_version()};
     client.handle_change(world.network.now, overlay::Change::signed_in);
   }

@@ -5,10 +5,11 @@
 
 namespace cedarline::crypto {
 
-/// Returns one ticket for each element of `claims`, each under a certificate of its own.
+/// Returns one ticket for each element of `claims`, each under a certificate of its own for
+/// `device_keys`.
 inline std::vector<Ticket> issue_tickets(const Suite& suite, const SigningKeyPair& directory_keys,
-                                         Random& random, std::span<const TicketClaims> claims) {
-  const SigningKeyPair device_keys = suite.derive_signing_keys({0xde});
+                                         Random& random, std::span<const TicketClaims> claims,
+                                         const SigningKeyPair& device_keys) {
   std::vector<CertificateClaims> logins;
   for (const TicketClaims& process : claims) {
     logins.push_back({process.user, get_login_epoch(process.epoch), device_keys.public_key});
@@ -18,6 +19,11 @@ inline std::vector<Ticket> issue_tickets(const Suite& suite, const SigningKeyPai
     tickets.push_back(sign_ticket(suite, certificate, device_keys.seed, claims[tickets.size()]));
   }
   return tickets;
+}
+
+inline std::vector<Ticket> issue_tickets(const Suite& suite, const SigningKeyPair& directory_keys,
+                                         Random& random, std::span<const TicketClaims> claims) {
+  return issue_tickets(suite, directory_keys, random, claims, suite.derive_signing_keys({0xde}));
 }
 
 }  // namespace cedarline::crypto

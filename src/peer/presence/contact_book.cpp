@@ -291,8 +291,7 @@ void ContactBook::apply_uncertainty(TimePoint now, const Uncertainty& uncertaint
 ContactBook::Observation* ContactBook::accept_record(Update update, Observation* held) {
   const Record& record = update.record;
   const bool is_new_epoch = held == nullptr || held->record->version.epoch != record.version.epoch;
-  const crypto::PublicKey key =
-      is_new_epoch ? record.ticket.claims.signing_key : held->record->signing_key;
+  const crypto::PublicKey key = is_new_epoch ? record.get_signing_key() : held->record->signing_key;
   update.kind = is_new_epoch ? UpdateKind::complete : UpdateKind::body;
   if (!verify_update(context_, update, key)) {
     return nullptr;

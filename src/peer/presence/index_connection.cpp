@@ -295,8 +295,9 @@ void IndexConnection::publish_record(TimePoint now, const crypto::Ticket& ticket
   Record record{.version = state_.version, .ticket = ticket};
   record.body.leases = leases;
   owner_.fill_record_body(record.version, record.body);
-  record.signature = sign_body(context_.suite, context_.keys.signing, record.get_user(),
-                               record.version, record.body);
+  record.signature =
+      sign_body(context_.suite, {record.get_signing_key(), directory_.get_session()->device_seed},
+                record.get_user(), record.version, record.body);
   Bytes batch;
   append_update(batch, record, {});
   pb::Request request;

@@ -305,9 +305,11 @@ std::vector<overlay::SeenSession> PresenceClient::handle_updates(
   std::vector<overlay::SeenSession> seen_sessions;
   for (const presence::Update& update : updates) {
     if (update.kind == presence::UpdateKind::complete && update.user == call_party_ &&
-        crypto::verify_ticket(context_.suite, context_.config.network.ticket_keys,
-                              update.record.ticket)) {
-      seen_sessions.emplace_back(update.record.ticket.claims);
+        presence::verify_update(context_, update, {})) {
+      const Epoch epoch = update.record.version.epoch;
+      seen_sessions.emplace_back(
+          update.user, epoch,
+          get_process_counter(epoch) != 0 ? crypto::LoginTag::resume : crypto::LoginTag::unknown);
     }
     if (update.user == call_party_ && is_call_party_watched()) {
       call_party_version_ = update.record.version;

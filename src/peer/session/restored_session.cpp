@@ -37,6 +37,7 @@ void Session::handle_counter_stored(TimePoint now) {
       {.user_name = record.user_name,
        .ticket = sign_ticket(make_epoch(get_login_epoch(record.epoch), record.resume_counter),
                              crypto::make_resume_tag(record.login_generation)),
+       .device_seed = record.certificate->seed,
        .chosen_presence = record.certificate->chosen_presence,
        .is_resumed = true,
        .presence_epoch = record.certificate->presence_epoch,
@@ -113,8 +114,9 @@ void Session::continue_restored_session(TimePoint now, const directory::SignInGr
 // Only the resume tries the token of an unfinished password change, and only it can replace a
 // certificate that the directory no longer has.
 void Session::handle_restored_refusal(TimePoint now, const directory::Failure& failure) {
-  const bool is_final =
-      is_ownership_error(failure.code) && device_store_.get_record().next_token_nonce == 0;
+  const DeviceRecord& record = device_store_.get_record();
+  const bool is_final = is_ownership_error(failure.code) && record.next_token_nonce == 0 &&
+                        record.token_nonce == active_->token_nonce;
   if (is_final && sign_in_.is_resuming()) {
     sign_in_.fail_resume(now, failure);
   } else if (is_ownership_error(failure.code) || failure.code == ErrorCode::stale_state) {

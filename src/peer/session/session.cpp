@@ -217,6 +217,7 @@ overlay::SessionInfo Session::describe_grant(const directory::SignInGrant& grant
                                              const crypto::Ticket& ticket) const {
   return {.user_name = get_user_name(),
           .ticket = ticket,
+          .device_seed = device_store_.get_record().certificate.value().seed,
           .supernodes = {grant.supernodes.begin(), grant.supernodes.end()},
           .list_version = grant.list_version,
           .chosen_presence = grant.chosen_presence,
@@ -251,7 +252,8 @@ void Session::start_granted_session(TimePoint now, const directory::SignInGrant&
 }
 
 void Session::handle_grant(TimePoint now, const directory::SignInGrant& grant) {
-  if (!has_grant() && is_active({grant.certificate.claims.user, grant.epoch})) {
+  if (!has_grant() && is_active({grant.certificate.claims.user, grant.epoch}) &&
+      active_->info.ticket.certificate.claims == grant.certificate.claims) {
     continue_restored_session(now, grant);
   } else {
     start_granted_session(now, grant);

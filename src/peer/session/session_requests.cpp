@@ -385,6 +385,11 @@ void Session::fetch_location_hint(TimePoint now, UserId user,
 void Session::fetch_supernodes(TimePoint now, const overlay::AddressList& attachments,
                                bool needs_partners,
                                overlay::Callback<overlay::PoolSample> callback) {
+  // The resume carries the attachments, so they need a request only while it waits for its slot.
+  if (!attachments.empty() && active_ && !has_grant() && !sign_in_.is_waiting_for_slot()) {
+    timers_.schedule_failure(now, std::move(callback), make_wait_timeout_error("the sign-in"));
+    return;
+  }
   proto::SessionRequest request;
   proto::SupernodeRequest& operation = *request.mutable_get_supernodes();
   for (const Address& attachment : attachments) {

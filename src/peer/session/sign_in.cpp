@@ -167,15 +167,19 @@ DeviceRecord SignIn::create_device_record() const {
           .installation_id = progress_->installation_id};
 }
 
-// Each grant certifies a new key, so a replacement never has the key that it revokes.
-crypto::SigningKeyPair SignIn::derive_certified_keys() const {
+// A replacement never has the key that it revokes.
+crypto::SigningKeyPair SignIn::select_certified_keys() const {
+  const auto& stored = device_store_.get_record().certificate;
+  if (progress_->is_resume() && stored && !stored->needs_replacement) {
+    return {stored->certificate.claims.device_key, stored->seed};
+  }
   return context_.suite.derive_signing_keys(
       context_.suite.derive_key(progress_->key_seed, "certified key", {}));
 }
 
 StoredCertificate SignIn::create_stored_certificate(const Grant& grant) const {
   return {.certificate = grant.certificate,
-          .seed = context_.suite.derive_key(progress_->key_seed, "certified key", {}),
+          .seed = progress_->certified_keys.seed,
           .chosen_presence = grant.chosen_presence,
           .presence_epoch = grant.presence_epoch,
           .supernode_count = grant.supernode_count};
@@ -337,13 +341,14 @@ void SignIn::commit_resume_counter(TimePoint now) {
 void SignIn::send_resume(TimePoint now) {
   const DeviceRecord& record = device_store_.get_record();
   const auto& stored = record.certificate;
+  progress_->certified_keys = select_certified_keys();
   directory::ResumeRequest request{
       .resume_token = record.derive_resume_token(context_.suite, record.token_nonce),
       .counter = static_cast<std::uint32_t>(
           std::min<std::uint64_t>(record.resume_counter, process_counter_max)),
       .login_epoch = stored && !stored->needs_replacement ? get_login_epoch(record.epoch) : 0,
       .keys = {context_.keys.exchange.public_key, context_.keys.signing.public_key},
-      .device_key = derive_certified_keys().public_key,
+      .device_key = progress_->certified_keys.public_key,
       .installation_id = record.installation_id};
   request.application_version = to_underlying(context_.config.application_version);
   std::ranges::transform(progress_->proposed_supernodes, request.proposed_supernodes.begin(),
@@ -383,8 +388,9 @@ void SignIn::send_password_step(TimePoint now) {
     request.mutable_sign_in()->set_resume_token(
         create_device_record().derive_resume_token(context_.suite, 0));
     request.mutable_sign_in()->set_public_keys(&keys, sizeof(keys));
+    progress_->certified_keys = select_certified_keys();
     *request.mutable_sign_in()->mutable_device_key() =
-        as_string_view(derive_certified_keys().public_key);
+        as_string_view(progress_->certified_keys.public_key);
     request.mutable_sign_in()->set_installation_id(progress_->installation_id);
     *request.mutable_sign_in()->mutable_challenge() = *progress_->challenge;
     record_sent_date(now);

@@ -48,6 +48,11 @@ class SignIn {
   bool is_in_progress() const { return progress_ != nullptr; }
   bool is_resuming() const { return progress_ && progress_->is_resume(); }
   bool is_resume_attempt_open() const { return is_resuming() && progress_->is_attempt_open; }
+  /// Returns whether the directory answers, but has postponed the sign-in.
+  bool is_waiting_for_slot() const {
+    return progress_ && progress_->unanswered_attempt_count == 0 &&
+           (!progress_->is_attempt_open || client_.get_refusal_time() != TimePoint::min());
+  }
   /// Returns whether a resume may have committed without this device's knowledge.
   bool is_resume_unsettled() const {
     return is_resuming() && (progress_->is_attempt_open || progress_->unanswered_attempt_count > 0);
@@ -86,6 +91,8 @@ class SignIn {
     directory::RequestKey key;
     /// Of the ephemeral key of a password sign-in, and of the key for the grant's certificate.
     crypto::Key key_seed{};
+    /// Those that the latest request asks to have certified.
+    crypto::SigningKeyPair certified_keys;
     /// Only of a password sign-in.
     std::uint64_t installation_id = 0;
     /// The generation of the key, and so of the challenge, is retired.
@@ -134,7 +141,7 @@ class SignIn {
 
   bool is_in_background() const { return progress_->is_resume() && owner_.is_session_reported(); }
   overlay::AttemptKind get_attempt_kind() const;
-  crypto::SigningKeyPair derive_certified_keys() const;
+  crypto::SigningKeyPair select_certified_keys() const;
   StoredCertificate create_stored_certificate(const Grant& grant) const;
   void record_sent_date(TimePoint now);
   void end_progress(TimePoint now);

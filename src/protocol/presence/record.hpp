@@ -98,11 +98,14 @@ struct RecordBody : RecordContent {
 struct Record {
   Version version;
   RecordBody body;
+  /// By the certificate's key, so that a watcher needs no other part of the ticket.
   crypto::Signature signature{};
+  /// Outside the user's group it has only the user, the epoch and the certificate.
   crypto::Ticket ticket;
 
   bool operator==(const Record&) const = default;
   UserId get_user() const { return ticket.claims.user; }
+  const crypto::PublicKey& get_signing_key() const { return ticket.certificate.claims.device_key; }
   bool is_invisible() const { return body.key_version == invisible_key_version; }
 };
 

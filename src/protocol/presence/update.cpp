@@ -6,6 +6,9 @@
 namespace cedarline::presence {
 namespace {
 
+/// In the kind of a complete update whose ticket is reduced to its certificate.
+constexpr std::uint8_t certificate_only_flag = 0x80;
+
 bool append_bytes(Bytes& batch, ByteView bytes) {
   if (batch.size() + bytes.size() > batch_size_max) {
     return false;
@@ -14,8 +17,9 @@ bool append_bytes(Bytes& batch, ByteView bytes) {
   return true;
 }
 
-void write_header(wire::Writer& writer, UpdateKind kind, UserId user, const Version& version) {
-  writer.write(kind, user);
+void write_header(wire::Writer& writer, UpdateKind kind, UserId user, const Version& version,
+                  std::uint8_t flags = 0) {
+  writer.write(static_cast<std::uint8_t>(to_underlying(kind) | flags), user);
   write_varint(writer, to_underlying(version.epoch));
   write_varint(writer, version.revision);
 }
@@ -48,9 +52,21 @@ UpdateKind select_kind(const Version& version, const Version& base, Granularity 
                                                                          : UpdateKind::body;
 }
 
+std::optional<crypto::Ticket> read_reduced_ticket(wire::Reader& reader, Epoch epoch) {
+  const auto certificate = crypto::read_certificate(reader);
+  if (!certificate) {
+    return std::nullopt;
+  }
+  const crypto::CertificateClaims& login = certificate->claims;
+  return crypto::Ticket{{login.user, make_epoch(login.login_epoch, get_process_counter(epoch))},
+                        *certificate};
+}
+
 bool read_update(wire::Reader& reader, Update& update) {
   Record& record = update.record;
-  update.kind = reader.read<UpdateKind>();
+  const auto kind = reader.read<std::uint8_t>();
+  const bool is_reduced = kind == (to_underlying(UpdateKind::complete) | certificate_only_flag);
+  update.kind = is_reduced ? UpdateKind::complete : UpdateKind{kind};
   update.user = reader.read<UserId>();
   record.version = {Epoch{read_varint(reader)}, static_cast<std::uint32_t>(read_varint(reader))};
   if (update.kind > UpdateKind::complete ||
@@ -62,7 +78,8 @@ bool read_update(wire::Reader& reader, Update& update) {
     record.signature = reader.read<crypto::Signature>();
   }
   if (update.kind == UpdateKind::complete) {
-    const auto ticket = crypto::read_ticket(reader);
+    const auto ticket = is_reduced ? read_reduced_ticket(reader, record.version.epoch)
+                                   : crypto::read_ticket(reader);
     if (!ticket || ticket->claims.user != update.user ||
         ticket->claims.epoch != record.version.epoch) {
       return false;
@@ -78,12 +95,17 @@ bool append_update(Bytes& batch, const Record& record, const Version& base,
                    Granularity granularity) {
   const UpdateKind kind = select_kind(record.version, base, granularity);
   wire::Writer writer;
-  write_header(writer, kind, record.get_user(), record.version);
+  // Only members need the rest of the ticket, as the proof of a takeover.
+  const bool is_reduced = kind == UpdateKind::complete && granularity != Granularity::leases;
+  write_header(writer, kind, record.get_user(), record.version,
+               is_reduced ? certificate_only_flag : 0);
   if (kind >= UpdateKind::body) {
     write_body(writer, record.body);
     writer.write(record.signature);
   }
-  if (kind == UpdateKind::complete) {
+  if (is_reduced) {
+    crypto::write_certificate(writer, record.ticket.certificate);
+  } else if (kind == UpdateKind::complete) {
     crypto::write_ticket(writer, record.ticket);
   }
   return append_bytes(batch, writer.get_view());
@@ -129,13 +151,12 @@ bool verify_update(const overlay::Context& context, const Update& update,
     return true;
   }
   const bool has_ticket = update.kind == UpdateKind::complete;
-  if (has_ticket &&
-      !crypto::verify_ticket(context.suite, context.config.network.ticket_keys, record.ticket)) {
+  if (has_ticket && !crypto::verify_certificate(context.suite, context.config.network.ticket_keys,
+                                                record.ticket.certificate)) {
     return false;
   }
-  return verify_body(context.suite,
-                     has_ticket ? record.ticket.claims.signing_key : held_signing_key, update.user,
-                     record.version, record.body, record.signature);
+  return verify_body(context.suite, has_ticket ? record.get_signing_key() : held_signing_key,
+                     update.user, record.version, record.body, record.signature);
 }
 
 std::optional<overlay::SeenSession> verify_encoded_ticket(const overlay::Context& context,

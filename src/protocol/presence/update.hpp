@@ -36,7 +36,8 @@ bool is_applicable(const Update& update, const Version& held, Granularity granul
 /// Fills in the omitted parts from `held`, which may be null. Returns nothing if `held` lacks them.
 std::optional<Record> apply_update(const Update& update, const Record* held);
 
-/// Verifies the signatures that `update` carries. `held_signing_key` is read for UpdateKind::body.
+/// Verifies the certificate and the signature that `update` carries. `held_signing_key` is read for
+/// UpdateKind::body.
 bool verify_update(const overlay::Context& context, const Update& update,
                    const crypto::PublicKey& held_signing_key);
 

@@ -68,7 +68,7 @@ bool ReplicaStore::store_record(TimePoint now, const Sender& sender, Update upda
     if (!sender.try_charge(now, verification_limiter_, verification_rate)) {
       return false;
     }
-    if (!verify_update(context_, update, update.record.ticket.claims.signing_key)) {
+    if (!verify_update(context_, update, update.record.get_signing_key())) {
       ++context_.drops.unauthenticated;
       find_verified_entry(user);  // The held ticket may be the forgery.
       return false;

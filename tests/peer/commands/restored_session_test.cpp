@@ -211,6 +211,29 @@ TEST_F(RestoredSessionTest, ReplacementAfterAPasswordChangeWaitsForTheEndOfTheCa
   EXPECT_EQ(get_login_epoch(ann->get_status().epoch), 2);
 }
 
+TEST_F(RestoredSessionTest, RefusalOfTheTokenFromBeforeAPasswordChangeIsNotFinal) {
+  // The power fails after the directory has applied the change, and before its reply.
+  network.filter = [&](const Packet& packet) {
+    return packet.destination.address != ann->host.address;
+  };
+  ann->submit_command(make_password_change(password, "new password"));
+  network.run_for(500ms);
+  // The first resume is refused at once, the permit request later, and the grant is the last.
+  bool has_refused_resume = false;
+  network.filter = [&](Packet& packet) {
+    if (packet.source == ann->host.address &&
+        directory::has_type(packet.datagram, directory::DatagramType::resume_request)) {
+      packet.extra_delay = std::exchange(has_refused_resume, true) ? 2s : 0s;
+    }
+    return !is_tunnelled(packet);
+  };
+  restart_peer(*ann);
+  network.run_for(100ms);
+  bob->submit_command({call, "ann"});
+  EXPECT_TRUE(wait_until_signed_in(*ann, 40s));
+  EXPECT_THAT(list_final_refusals(*ann), testing::IsEmpty());
+}
+
 TEST_F(RestoredSessionTest, SnapshotFromBeforeTheDevicesOwnLoginIsNotSuperseded) {
   const auto records = ann->records;
   ASSERT_EQ(get_outcome(ann->run_command({sign_out})), ok);

@@ -153,6 +153,26 @@ TEST_F(NetworkUpdateTest, RotationFailsNoCallAndEndsNoSession) {
   }
 }
 
+TEST_F(NetworkUpdateTest, ResumedSessionKeepsItsPresenceAndRestartsOnTheRenewedCertificate) {
+  WholePeer& ann = add_user("ann");
+  WholePeer& bob = add_user("bob");
+  ann.run_command({add_contact, "bob"});
+  bob.run_command({add_contact, "ann"});
+  ann.kill_process();
+  ann.start_process();
+  rotate_keys();
+  ASSERT_FALSE(ann.run_command({.kind = set_presence, .presence = Presence::busy}).error);
+  network_.run_for(10s);
+  EXPECT_EQ(bob.run_command({list_contacts}).contacts.at(0).presence, Presence::busy);
+
+  ann.kill_process();
+  for (std::uint32_t index = 0; index < cluster_.replicas.size(); ++index) {
+    cluster_.kill_replica(index);
+  }
+  ann.start_process();
+  EXPECT_TRUE(ann.wait_until_attached(2s));
+}
+
 TEST_F(NetworkUpdateTest, NewWatcherSeesThePresenceOfASessionFromBeforeTheRotation) {
   WholePeer& ann = add_user("ann");
   WholePeer& bob = add_user("bob");

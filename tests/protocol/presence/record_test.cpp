@@ -79,6 +79,24 @@ TEST_F(PresenceRecordTest, UpdateOmitsWhatTheReceiverHolds) {
   }
 }
 
+TEST_F(PresenceRecordTest, WatcherGetsOnlyTheCertificateOfTheTicket) {
+  Bytes member_batch;
+  Bytes watcher_batch;
+  append_update(member_batch, record, {});
+  append_update(watcher_batch, record, {}, Granularity::content);
+  EXPECT_EQ(member_batch.size() - watcher_batch.size(),
+            crypto::ticket_size_max - crypto::certificate_size_max);
+  const Record received = parse_updates(watcher_batch).value().at(0).record;
+  EXPECT_EQ(received.ticket.certificate, record.ticket.certificate);
+  EXPECT_TRUE(verify_record(received));
+
+  // The certificate is of another login.
+  watcher_batch.clear();
+  record.version.epoch = make_epoch(1, 5);
+  append_update(watcher_batch, record, {}, Granularity::content);
+  EXPECT_FALSE(parse_updates(watcher_batch));
+}
+
 TEST_F(PresenceRecordTest, TruncatedBatchIsMalformed) {
   Bytes batch;
   append_update(batch, record, {});

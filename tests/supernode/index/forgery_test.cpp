@@ -27,7 +27,7 @@ struct PresenceForgeryTest : testing::Test, PresenceNetwork {
       Record record{.version = {epoch, 100}, .ticket = devices[1].ticket};
       if (epoch != record.ticket.claims.epoch) {
         record.ticket.claims.epoch = epoch;
-        record.ticket.claims.signing_key = attacker->keys.signing.public_key;
+        record.ticket.certificate.claims.device_key = attacker->keys.signing.public_key;
       }
       record.signature = presence::sign_body(*suite, attacker->keys.signing, record.get_user(),
                                              record.version, record.body);

@@ -128,9 +128,9 @@ TEST_F(PresenceIndexTest, RenewedTicketReachesEveryHolderOfTheRecord) {
   add_users(4);
   network.run_for(10s);
   crypto::Ticket& ticket = devices[0].directory.session.value().ticket;
-  ticket =
-      crypto::issue_tickets(*suite, suite->derive_signing_keys({1}), random, {&ticket.claims, 1})
-          .front();
+  ticket = crypto::issue_tickets(*suite, suite->derive_signing_keys({1}), random,
+                                 {&ticket.claims, 1}, devices[0].keys.signing)
+               .front();
   devices[0].client.handle_change(network.now, overlay::Change::ticket_renewed);
   network.run_for(2s);
   presence::pb::Request request;
