@@ -66,7 +66,7 @@ All ran on an AMD EPYC with 32 cores and a load average of 60 to 250 from other 
 | `tools/sweep_disk_faults.py`: 60 trials each at 4 and 6, 20 each at 3 and 5, and the first 30 of the default mix | Passed. At an even count, a power loss also leaves a sound replica down |
 | `test_random_procedures.py`: 16 runs, of which 12 had even counts | 12 passed, 10 of them with even counts. The other four ran at idle priority, and were not repeated: twice a peer replied later than 5 s, once the first write failed, and once a backup timed out |
 | `tools/run_audit.py`, seed 1 | Passed at 3, 5 and 6. At 4, all twelve links between the replicas timed out at once under a delay of 30 ms, for 18 s; we suspect the starved router. A second run passed |
-| The audit, fresh seeds, while syncs took up to 2 s | **None passed.** At 4, two outages of 18 s without a lasting leader, and a reply after 5.001 s; at 6, a reply after 5.3 s. At 3, three peers died of a SIGHUP whose sender is unknown, and a replaced session's presence was shown late |
+| The audit, fresh seeds, while syncs took up to 3.4 s | **None passed**, so they need a quiet machine. At 4, two runs had three outages of 17 to 18 s; the last was again under reordered packets. At 4, 5 and 6, replies came up to 0.4 s late. At 3, three peers died of a SIGHUP whose sender is unknown, and a replaced session's presence was shown late |
 
 `tests/e2e/measure_recovery.py` stops all replicas, and starts all but one, for each choice of that one. The time until all serve:
 
