@@ -166,7 +166,7 @@ def test_restore_refuses_an_epoch_floor_behind_the_data(cluster: Cluster) -> Non
         result = run_cedarline(*command, *FUTURE_FLOOR_OPTION)
         assert result.returncode == 2 and "--epoch-floor" in result.stderr
         replica.wipe_disk()
-    run_successfully(*command, "--epoch-floor", lost_epoch // make_epoch(1))
+    run_successfully(*command, "--epoch-floor", lost_epoch)
     start_replicas([replica])
     assert get_new_epoch(cluster) == lost_epoch + make_epoch(1)
 

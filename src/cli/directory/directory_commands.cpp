@@ -4,6 +4,7 @@
 
 #include <fmt/format.h>
 
+#include "base/epoch.hpp"
 #include "cli/directory/commands.hpp"
 #include "config/network_file.hpp"
 #include "directory/identity/identity_token.hpp"
@@ -113,6 +114,15 @@ void add_backup_command(CLI::App& app) {
   });
 }
 
+/// An epoch as a client shows it stands for its login epoch. One that is a valid history number is
+/// used as that, which is above its login epoch too.
+std::string convert_client_epoch(const std::string& text) {
+  std::uint64_t value = 0;
+  const bool is_epoch = CLI::detail::lexical_cast(text, value) && value > UINT32_MAX &&
+                        Epoch{value} <= make_epoch(UINT32_MAX, process_counter_max);
+  return is_epoch ? std::to_string(get_login_epoch(Epoch{value})) : text;
+}
+
 void add_signing_options(CLI::App& command, directory::HistoryOptions& options) {
   command
       .add_option("--signing-key", options.signing_key_file,
@@ -121,6 +131,7 @@ void add_signing_options(CLI::App& command, directory::HistoryOptions& options) 
   command
       .add_option("--epoch-floor", options.epoch_floor,
                   "The history number, above every epoch granted so far; by default, the next one")
+      ->transform(convert_client_epoch)
       ->check(CLI::Range(1U, directory::history_number_max));
 }
 
