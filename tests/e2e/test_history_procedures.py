@@ -135,7 +135,7 @@ def test_history_that_is_reused_on_a_new_machine_repeats_no_epoch(cluster: Clust
     run_successfully(*command, next_history)
     start_replicas([replica])
     assert get_new_epoch(cluster) > lost_epoch
-    for nonces in ([], ["--nonce", "12"], ["--nonce", "x" * 16]):
+    for nonces in ((), ("--nonce", "12"), ("--nonce", "x" * 16)):
         result = run_cedarline(*make_command(cluster, "sign-history", *nonces))
         assert result.returncode == 2 and "--nonce" in result.stderr
 
