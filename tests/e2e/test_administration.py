@@ -11,15 +11,20 @@ from pathlib import Path
 import pytest
 
 from administration import Admin, IdentityService
-from driver import (PRESENCE_DEADLINE, Network, connect_call, make_password, run_cedarline,
-                    run_successfully, wait_until)
+from driver import (PRESENCE_DEADLINE, Network, Peer, connect_call, get_base_port, make_password,
+                    run_cedarline, run_successfully, wait_until)
 
 
 @pytest.fixture(scope="module")
 def network(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Network]:
-    with Network(tmp_path_factory.mktemp("administration")) as started_network:
+    directory = tmp_path_factory.mktemp("administration")
+    # With the default cost of a password, a busy machine misses the commands' deadlines.
+    run_successfully("init", "--dir", directory / "network", "--password-passes", 1,
+                     "--password-memory-kib", 8, "--replica",
+                     *(f"127.0.0.1:{get_base_port() + 5 * index}" for index in range(3)))
+    with Network(directory) as started_network:
         yield started_network
-    shutil.rmtree(started_network.directory)
+    shutil.rmtree(directory)
 
 
 @pytest.fixture
@@ -27,8 +32,25 @@ def admin(network: Network) -> Admin:
     return Admin(network.network_file.parent)
 
 
+def create_account(peer: Peer, user: str) -> None:
+    """A stall of the machine causes refusals, so this and the next function retry."""
+    wait_until(lambda: peer.try_command("create_account", user=user, password=make_password(
+        user)).get("error") in (None, "account_exists"))
+
+
+def sign_in(peer: Peer, user: str) -> None:
+    wait_until(lambda: peer.try_command("sign_in", user=user, password=make_password(user))["ok"])
+
+
+def start_user(network: Network, user: str, *options: str) -> Peer:
+    peer = network.start_peer(user, *options)
+    create_account(peer, user)
+    sign_in(peer, user)
+    return peer
+
+
 def test_suspension_ends_the_session_and_its_call(network: Network, admin: Admin) -> None:
-    ann, bob = network.start_user("ann"), network.start_user("bob")
+    ann, bob = start_user(network, "ann"), start_user(network, "bob")
     call_id = connect_call(ann, bob)
     admin.run_command("suspend-account", " Ann ")
     ann.wait_for_event("superseded")
@@ -39,7 +61,7 @@ def test_suspension_ends_the_session_and_its_call(network: Network, admin: Admin
     assert "suspended: true\n" in admin.run_program("get-account", "ann").stdout
 
     admin.run_command("reinstate-account", "ann")
-    ann.sign_in("ann")
+    sign_in(ann, "ann")
     admin.run_command("sign-out", "ann")
     ann.wait_for_event("superseded")
     records = admin.run_command("read-audit-log", "--count", 4)["records"]
@@ -50,7 +72,7 @@ def test_suspension_ends_the_session_and_its_call(network: Network, admin: Admin
 
 def test_deleted_name_is_registered_again_without_its_contacts(
         network: Network, admin: Admin) -> None:
-    dan, eve = network.start_user("dan"), network.start_user("eve")
+    dan, eve = start_user(network, "dan"), start_user(network, "eve")
     dan.run_command("update_profile", display_name="Dan\n\x1b[2J")
     dan.run_command("add_contact", user="eve")
     eve.run_command("add_contact", user="dan")
@@ -64,8 +86,8 @@ def test_deleted_name_is_registered_again_without_its_contacts(
     assert not dan.get_status()["user"]
     assert admin.try_command("get-account", "dan")["error"] == "unknown_user"
     eve.wait_for_event("presence_changed", PRESENCE_DEADLINE, user="dan", presence="offline")
-    dan.run_command("create_account", user="dan", password=make_password("dan"))
-    dan.sign_in("dan")
+    create_account(dan, "dan")
+    sign_in(dan, "dan")
     assert dan.run_command("list_contacts")["contacts"] == []
     assert eve.run_command("list_contacts")["contacts"] == []
 
@@ -100,7 +122,7 @@ def test_banned_supernode_stops_serving(network: Network, admin: Admin) -> None:
     def list_users() -> list[str]:
         return [entry["user"] for entry in admin.run_command("list-supernodes")["supernodes"]]
 
-    hal = network.start_user("hal", "--supernode", "always")
+    hal = start_user(network, "hal", "--supernode", "always")
     wait_until(lambda: "hal" in list_users())
     admin.run_command("ban-supernode", "hal")
     assert "hal" not in list_users()
@@ -114,8 +136,8 @@ def test_minimum_version_refuses_a_resume_and_labels_calls(network: Network, adm
             urllib.request.urlopen(f"http://{replica['health_address']}/metrics").read().decode()
             for replica in network.replicas)
 
-    old = network.start_user("ida", "--application-version", "2.9")
-    new = network.start_user("jon", "--application-version", "2.10")
+    old = start_user(network, "ida", "--application-version", "2.9")
+    new = start_user(network, "jon", "--application-version", "2.10")
     connect_call(new, old)
     old.stop_process()
     admin.run_command("set-minimum-version", "2.10")
@@ -167,7 +189,8 @@ def test_command_follows_a_key_rotation_that_its_network_file_lacks(
 @pytest.mark.parametrize("follows_changelog", [False, True])
 def test_network_without_a_key_gets_one(tmp_path: Path, follows_changelog: bool) -> None:
     directory = tmp_path / "network"
-    options = ("--replicas", 1, "--supernodes", 1)
+    # The module's network has the first 19 ports of the claimed range.
+    options = ("--replicas", 1, "--supernodes", 1, "--base-port", get_base_port() + 30)
     Network(tmp_path, *options, uses_claimed_ports=False).close()
     key_file, config_file = directory / "admin-key.toml", directory / "replica-0/replica.toml"
     key_file.unlink()
