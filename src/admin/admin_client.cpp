@@ -30,7 +30,8 @@ void AdminClient::start_operation(TimePoint now, const proto::AdminOperation& op
   operation_ = operation;
   deadline_ = deadline;
   rejecting_replicas_.clear();
-  is_pending_ = false;
+  rejection_deadline_ = no_deadline;
+  is_key_accepted_ = is_pending_ = false;
   outcome_.reset();
   proto::AdminRequest request;
   if (directory::is_recorded(operation)) {
@@ -91,7 +92,7 @@ void AdminClient::handle_timeout(TimePoint now) {
   if (poll_timeout() > now) {
     return;
   }
-  if (now >= deadline_) {
+  if (now >= std::min(deadline_, rejection_deadline_)) {
     outcome_ = describe_timeout();
     return;
   }
@@ -120,8 +121,7 @@ tl::unexpected<Error> AdminClient::describe_timeout() const {
                       "the change is stored, but the user's session may still ring; repeat the "
                       "command to wait for its end");
   }
-  if (!rejecting_replicas_.empty() &&
-      (exchange_.is_position_read || !directory::is_recorded(operation_))) {
+  if (!rejecting_replicas_.empty()) {
     return make_error(ErrorCode::unauthorized,
                       "no replica that answers has this key in the [admin_keys] of its "
                       "replica.toml");
@@ -152,13 +152,10 @@ void AdminClient::handle_datagram(TimePoint now, const Endpoint& source, ByteVie
                     directory::encode_network_datagram(DatagramType::network_request, {random_()})
                         .pad_to(datagram_size_max)
                         .get_view());
-  } else if (answer->type == DatagramType::unknown_admin_key) {
+  } else if (answer->type == DatagramType::unknown_admin_key && !is_key_accepted_) {
     rejecting_replicas_.insert(source.address);
-    // Once a replica has accepted the key, a rejection says nothing of the outcome.
-    if (exchange_.is_position_read || !directory::is_recorded(operation_)) {
-      const bool is_unanimous = rejecting_replicas_.size() >= network_.replicas.size();
-      deadline_ = std::min(deadline_, is_unanimous ? now : now + rejection_wait);
-    }
+    const bool is_unanimous = rejecting_replicas_.size() >= network_.replicas.size();
+    rejection_deadline_ = std::min(rejection_deadline_, is_unanimous ? now : now + rejection_wait);
   } else if (answer->type == DatagramType::reply) {
     directory::PlaintextBuffer buffer;
     const auto plaintext =
@@ -167,6 +164,9 @@ void AdminClient::handle_datagram(TimePoint now, const Endpoint& source, ByteVie
     if (!plaintext || directory::read_reply_status(reader)) {
       return;
     }
+    is_key_accepted_ = true;
+    rejecting_replicas_.clear();
+    rejection_deadline_ = no_deadline;
     if (auto part = wire::parse_message<proto::ResponsePart>(reader.read_remaining())) {
       handle_part(now, source, std::move(*part));
     }

@@ -36,7 +36,8 @@ class AdminClient final : public Node {
   void handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram) override;
   void handle_timeout(TimePoint now) override;
   TimePoint poll_timeout() const override {
-    return outcome_ ? no_deadline : std::min(deadline_, exchange_.retransmit_time);
+    return outcome_ ? no_deadline
+                    : std::min({deadline_, rejection_deadline_, exchange_.retransmit_time});
   }
 
  private:
@@ -82,8 +83,10 @@ class AdminClient final : public Node {
   directory::proto::AdminOperation operation_;
   TimePoint deadline_ = no_deadline;
   Exchange exchange_;
-  /// The replicas that do not know the admin key.
+  /// The replicas that do not know the admin key, until another has accepted it.
   std::set<Address> rejecting_replicas_;
+  TimePoint rejection_deadline_ = no_deadline;
+  bool is_key_accepted_ = false;
   bool is_network_key_rejected_ = false;
   /// The directory has applied the operation, but the replaced session may still ring.
   bool is_pending_ = false;

@@ -80,6 +80,9 @@ bool NetworkSettings::is_banned(UserId user, const Address& address) const {
 
 Result<> NetworkSettings::apply_operation(const Operation& operation) {
   return change_values(operation).map([&] {
+    if (operation.has_add_identity_key() || operation.has_remove_identity_key()) {
+      values_.set_identity_key_serial(values_.identity_key_serial() + 1);
+    }
     put_message(store_, encode_settings_key(), values_);
     index_values();
   });

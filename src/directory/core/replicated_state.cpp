@@ -288,7 +288,10 @@ void ReplicatedState::apply_command(TimePoint now, const proto::Command& command
     return;
   }
   if (command.has_use_token()) {
-    if (lifecycle_.apply_token_use(user, command.use_token())) {
+    const proto::TokenUse& use = command.use_token();
+    if ((!use.has_identity() ||
+         use.identity_key_serial() == get_settings().get_values().identity_key_serial()) &&
+        lifecycle_.apply_token_use(user, use)) {
       end_lost_session(user);
     }
     return;

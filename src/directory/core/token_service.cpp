@@ -83,9 +83,10 @@ std::string TokenService::add_part(std::uint64_t device_id, const proto::TokenRe
 }
 
 Result<proto::TokenIdentity> TokenService::verify_identity(const std::string& token,
-                                                           const proto::TokenUse& use) const {
+                                                           proto::TokenUse& use) const {
   const IdentityKeys keys = [&] {
     const auto lock = context_.state.lock_for_reading();
+    use.set_identity_key_serial(context_.state.get_settings().get_values().identity_key_serial());
     return context_.state.get_settings().get_values().identity_keys();
   }();
   if (keys.empty() || !context_.host.verify_identity_token) {
@@ -115,6 +116,10 @@ void TokenService::answer_use(TimePoint now, const Requester& requester, const p
       response.set_epoch(to_underlying(make_epoch(used->login_epoch(), 0)));
       send_result(now, requester, use.device_id(), std::move(response));
     }
+  } else if ((use.has_identity() || verification_error) &&
+             use.identity_key_serial() !=
+                 context_.state.get_settings().get_values().identity_key_serial()) {
+    // The keys have changed since the verification. The client retransmits.
   } else if (verification_error) {
     send_result(now, requester, use.device_id(), make_refusal(*verification_error));
   } else if (const Result<> check = check_token_use(record, use); !check) {

@@ -22,8 +22,9 @@ class TokenService {
  private:
   /// Returns the start of the token that has arrived from the device.
   std::string add_part(std::uint64_t device_id, const proto::TokenRequest& request);
+  /// Also sets the identity_key_serial of `use`.
   Result<proto::TokenIdentity> verify_identity(const std::string& token,
-                                               const proto::TokenUse& use) const;
+                                               proto::TokenUse& use) const;
   void answer_use(TimePoint now, const Requester& requester, const proto::TokenUse& use,
                   const std::optional<Error>& verification_error) const;
   void send_result(TimePoint now, const Requester& requester, std::uint64_t device_id,

@@ -1,3 +1,5 @@
+#include <fmt/format.h>
+
 #include "base/epoch.hpp"
 #include "crypto/key_chain.hpp"
 #include "directory/admin/admin_world.hpp"

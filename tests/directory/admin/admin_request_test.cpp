@@ -1,3 +1,5 @@
+#include <fmt/format.h>
+
 #include "directory/admin/admin_world.hpp"
 #include "directory/core/audit_log.hpp"
 #include "wire/protobuf.hpp"
@@ -51,6 +53,16 @@ TEST_F(AdminRequestTest, RefusesAnUnknownKeyQuickly) {
   EXPECT_EQ(get_error_code(stranger.run_operation(suspension)), ErrorCode::unauthorized);
   EXPECT_LT(network.now - start_time, reply_deadline);
   EXPECT_THAT(read_audit_log(), testing::IsEmpty());
+}
+
+TEST_F(AdminRequestTest, KeyThatOnlyOneReplicaListsHasTheWholeTimeout) {
+  directory::DirectoryKeys keys = cluster.keys;
+  keys.admin_keys.clear();
+  cluster.replicas[0].directory->set_keys(keys);
+  cluster.replicas[1].directory->set_keys(keys);
+  SessionDevice& ann = add_signed_in_device("ann");
+  ASSERT_TRUE(can_ring(ann));
+  EXPECT_EQ(get_error_code(admin.run_operation(suspension)), std::nullopt);
 }
 
 // The replicas know the public key, so it must authorize nothing.

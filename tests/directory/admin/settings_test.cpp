@@ -1,3 +1,5 @@
+#include <fmt/format.h>
+
 #include "directory/admin/admin_world.hpp"
 #include "directory/core/network_settings.hpp"
 #include "directory/core/stored_message.hpp"

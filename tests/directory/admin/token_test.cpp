@@ -110,6 +110,21 @@ TEST_F(TokenTest, RefusalOfAnIdentityTokenNamesItsCause) {
   EXPECT_THAT(get_message(sign_token("ann")), testing::HasSubstr("no identity key"));
 }
 
+TEST_F(TokenTest, ReplicaThatHasMissedTheRemovalOfAKeyAcceptsNoTokenOfIt) {
+  Operation operation;
+  operation.set_remove_identity_key(directory::compute_identity_key_id(service.describe_key()));
+  cluster.replicas[0].is_isolated = true;
+  ASSERT_TRUE(admin.run_operation(operation));
+  use_only_replica(0);
+  SessionDevice& device = add_device();
+  const CommandId id = device.start_command(make_token_sign_in("ann", sign_token("ann")));
+  network.run_for(1s);
+  cluster.replicas[0].is_isolated = false;
+  EXPECT_FALSE(device.wait_until_signed_in(1min));
+  EXPECT_TRUE(device.replies.at(id).error);
+  EXPECT_EQ(device.events.back().error.code, invalid_token);
+}
+
 // ECDSA gives the same claims any number of valid signatures.
 TEST_F(TokenTest, AnotherSignatureOfAUsedTokenIsRefused) {
   const nlohmann::json claims = service.make_claims("ann", cluster.get_unix_time());
