@@ -53,8 +53,10 @@ void check_addresses(std::vector<NamedAddress> addresses) {
 }
 
 void check_absent(const fs::path& root, const ClusterFiles& files) {
-  std::vector<fs::path> paths{files.network_file, root / signing_key_file_name,
-                              root / admin_key_file_name};
+  std::vector<fs::path> paths{files.network_file, root / signing_key_file_name};
+  if (!fs::exists(root / incomplete_marker_name)) {
+    paths.push_back(root / admin_key_file_name);
+  }
   for (const fs::path& config_file : files.config_files) {
     paths.push_back(config_file);
     if (!fs::exists(root / incomplete_marker_name)) {
@@ -164,9 +166,9 @@ ClusterFiles create_cluster_files(const fs::path& root, const ClusterOptions& op
     key_directories.push_back(config.key_directory);
   }
   create_certificates(key_directories);
+  write_admin_key_file(root / admin_key_file_name, admin_keys);
   fs::remove(root / incomplete_marker_name);
   create_signing_key_file(root / signing_key_file_name, signing_keys.seed);
-  write_admin_key_file(root / admin_key_file_name, admin_keys);
   for (const ReplicaConfig& config : configs) {
     write_replica_config(files.config_files[config.index], config);
   }
