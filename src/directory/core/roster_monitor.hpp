@@ -108,6 +108,11 @@ class RosterMonitor {
   bool has_fence_quorum() const {
     return witness::roster_size - count_members(&MemberState::is_absent) >= witness::fence_quorum;
   }
+  /// A replacement takes about 20 s, and needs a quorum to be left at its end.
+  bool is_losing_members() const {
+    constexpr std::size_t absent_count_min = 4;
+    return count_members(&MemberState::is_absent) >= absent_count_min;
+  }
   /// Returns how long enough of the signers can still vouch.
   Duration get_remaining_lease(TimePoint now) const;
 

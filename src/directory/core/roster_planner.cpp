@@ -12,11 +12,11 @@ namespace {
 
 /// Longer than a reboot.
 constexpr Duration absence_max = 10min;
-/// With this many absent, all of them are replaced at once: more could block the retirement.
-constexpr std::size_t urgent_absent_count = (witness::roster_size - witness::fence_quorum) / 2 + 1;
-constexpr Duration urgent_absence = 10s;
+/// Over half of the members that a fence can do without.
+constexpr std::size_t risky_member_count = (witness::roster_size - witness::fence_quorum) / 2 + 1;
 /// A successor costs each new member a table, so a small improvement waits longer.
 constexpr Duration replacement_interval = 30s;
+constexpr Duration urgent_replacement_interval = 10s;
 constexpr std::size_t large_improvement_size = 8;
 constexpr Duration improvement_interval = 10min;
 constexpr std::size_t small_improvement_size = 3;
@@ -81,9 +81,7 @@ bool has_moved_member(const RosterMonitor& monitor) {
 std::vector<MemberOption> list_incumbents(TimePoint now, const ReplicatedState& state,
                                           const RosterMonitor& monitor) {
   const SupernodePool& pool = state.get_pool();
-  const bool is_urgent = monitor.count_members([&](const MemberState& member) {
-    return is_absent_for(member, now, urgent_absence);
-  }) >= urgent_absent_count;
+  const bool is_urgent = monitor.is_losing_members();
   // If most are silent, this replica may be what is cut off.
   const bool trusts_silence =
       monitor.count_members(&MemberState::is_absent) * 2 < witness::roster_size;
@@ -91,7 +89,7 @@ std::vector<MemberOption> list_incumbents(TimePoint now, const ReplicatedState& 
   for (const MemberState& member : monitor.get_members()) {
     const WitnessCandidate* reported = pool.get_witness_candidates().find_candidate(member.user);
     const bool has_other_key = reported != nullptr && reported->key != member.key;
-    const bool has_left = is_absent_for(member, now, is_urgent ? urgent_absence : absence_max) &&
+    const bool has_left = is_absent_for(member, now, is_urgent ? 0s : absence_max) &&
                           (trusts_silence || reported == nullptr || !pool.is_available(*reported));
     const bool has_failed = has_left || (has_other_key && member.is_absent()) ||
                             pool.get_listing(member.address) == Listing::evicted ||
@@ -154,7 +152,7 @@ std::optional<proto::RosterCommand> RosterPlanner::plan_change(TimePoint now,
   };
   auto entry = std::ranges::max_element(latest_rosters, {}, count_absent);
   is_urgent_turn_ = !is_urgent_turn_;
-  if (!is_urgent_turn_ || count_absent(*entry) < urgent_absent_count) {
+  if (!is_urgent_turn_ || !entry->first->is_losing_members()) {
     entry = std::ranges::find_if(latest_rosters, [&](const auto& other) {
       return other.first->get_roster().position() > last_reviewed_position_;
     });
@@ -238,7 +236,7 @@ std::optional<proto::RosterCommand> RosterPlanner::review_roster(const View& vie
                                                                  const UserRange& own_range) {
   const proto::LiveRoster& roster = monitor.get_roster();
   const Duration age = monitor.get_age(view.now);
-  if (age < replacement_interval ||
+  if (age < (monitor.is_losing_members() ? urgent_replacement_interval : replacement_interval) ||
       view.state.get_rosters().list_predecessors(roster).size() >= predecessors_max) {
     return std::nullopt;
   }
@@ -249,9 +247,9 @@ std::optional<proto::RosterCommand> RosterPlanner::review_roster(const View& vie
   if (members.size() < witness::roster_size) {
     return std::nullopt;
   }
-  if (failed_count >= urgent_absent_count && monitor.count_members([&](const MemberState& member) {
+  if (failed_count >= risky_member_count && monitor.count_members([&](const MemberState& member) {
         return is_absent_for(member, view.now, absence_max);
-      }) >= urgent_absent_count) {
+      }) >= risky_member_count) {
     // The pool has shrunk. A retirement is possible only while a quorum is left.
     proto::RosterCommand command;
     command.set_position(roster.position());
@@ -262,7 +260,7 @@ std::optional<proto::RosterCommand> RosterPlanner::review_roster(const View& vie
                       count_options(options, Membership::none) >= 2 * witness::roster_size;
   const bool is_improved = new_count >= large_improvement_size ||
                            (new_count >= small_improvement_size &&
-                            count_serving_members(options) >= urgent_absent_count) ||
+                            count_serving_members(options) >= risky_member_count) ||
                            (age >= improvement_interval &&
                             (new_count >= small_improvement_size || has_moved_member(monitor)));
   if (witness::roster_size - failed_count < witness::fence_quorum ||

@@ -338,7 +338,8 @@ std::optional<proto::RosterCommand> RosterService::find_roster_command(TimePoint
   const proto::LiveRoster& roster = table_.get_rosters().at(monitor.get_roster().position());
   const auto has_leases = [&](const RosterMonitor& successor) {
     return !successor.get_roster().is_retiring() &&
-           successor.get_lease_age(now) >= retirement_delay &&
+           successor.get_lease_age(now) >=
+               (monitor.is_losing_members() ? publication_time : retirement_delay) &&
            successor.count_vouchers(now) >= witness::fence_quorum;
   };
   proto::RosterCommand command;

@@ -179,6 +179,28 @@ TEST_F(RosterTest, BannedMemberIsReplaced) {
   EXPECT_EQ(std::ranges::count(list_latest_members(), banned), 0);
 }
 
+TEST_F(RosterTest, MembersThatLeaveForGoodWithinAMinuteBlockNoTakeover) {
+  add_signed_in_device("ann");
+  add_roster(3 * witness::roster_size);
+  for (ScriptedWitness* member : list_latest_members() | std::views::take(14)) {
+    member->set_running(false);
+    network.run_for(4s);
+  }
+  SessionDevice& device = add_device();
+  device.start_command(make_sign_in("ann"));
+  EXPECT_TRUE(device.wait_until_signed_in(1min));
+}
+
+// A storm that erases the state of 30% of the peers at once does this to a third of the shards.
+TEST_F(RosterTest, ExpectedFailureUsersSignInWithinTenMinutesAfterElevenMembersLoseTheirState) {
+  add_signed_in_device("ann");
+  add_roster(3 * witness::roster_size);
+  stop_members(witness::roster_size - witness::fence_quorum + 1);
+  SessionDevice& device = add_device();
+  device.start_command(make_sign_in("ann"));
+  EXPECT_TRUE(device.wait_until_signed_in(10min));
+}
+
 TEST_F(RosterTest, PoolThatShrinksRetiresItsRoster) {
   add_signed_in_device("ann");
   add_roster();

@@ -1,0 +1,31 @@
+# Witnesses that lose their state block password sign-ins
+
+**Open.** `RosterTest.ExpectedFailureUsersSignInWithinTenMinutesAfterElevenMembersLoseTheirState`.
+
+## Problem
+
+A fence and a retirement each need 21 of a roster's 31 members. A peer that loses its state directory loses its witness key, and nobody can tell that from a
+member that is cut off and still signs. So 11 such members block their shard's password sign-ins until the lease wait ends, 3 h 35 min later. Each peer that has lost its state needs exactly such a sign-in.
+
+A storm that restarts 30% of the peers and erases the state of all of them takes 11 or more members from 31% of the rosters. Unless the directory retires the roster first, that violates `storm_recovery`,
+which version 0.2 kept. With the 5% of the shipped scenarios, the chance is below 10^-11.
+
+## What was done
+
+`sharp-storm` with `lose_state = true`, 2,500 online, 30% in 60 s:
+
+| The roster is replaced | Seeds 103 to 106 |
+|---|---|
+| Once six members have been absent for 10 s, at most every 30 s; it retires 20 s after its successor's lease | Two violate the promise. In a third, takeovers wait up to 129 s |
+| Once four are absent, at most every 10 s; it retires after 10 s | One violates it. In the others they wait at most 12 s |
+
+The second is what runs. These are the seeds on which the problem was found. Detection takes up to 8 s and a replacement about 15 s, so no such rule helps in a storm of a few seconds.
+
+## Options that were not built
+
+- **Retire a roster without a successor** at eight absent members. If the directory then fails, as in `shared-patch`, the shard has no witnesses for the whole outage.
+- **Count a member as retired when its account signs in from its address on a new installation.** The harness keeps addresses, but a real peer chooses a new port when it loses its state. By IP alone,
+  a user's second device at home would retire a member that is only switched off. That spends the budget of two faulty members on a common event.
+- **A shorter lease** shortens the outage that calls survive by as much.
+
+`cedarline admin end-lease-wait` ends the wait at once, and `TakeoversBlocked` fires after 5 minutes.
