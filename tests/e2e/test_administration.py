@@ -150,9 +150,11 @@ def test_minimum_version_refuses_a_resume_and_labels_calls(network: Network, adm
 
 def test_bad_input_changes_nothing(admin: Admin) -> None:
     records = admin.run_command("read-audit-log")["records"]
-    for arguments in (["get-account", "a b"], ["ban-supernode", "10.0.0.1/8"], ["dance"], [],
-                      ["set-minimum-version", "v2"], ["issue-token", "ann", "--lifetime", "999h"],
-                      ["add-identity-key", __file__, "--issuer", "a", "--audience", "b"]):
+    invalid_commands: list[list[str]] = [
+        ["get-account", "a b"], ["ban-supernode", "10.0.0.1/8"], ["dance"], [],
+        ["set-minimum-version", "v2"], ["issue-token", "ann", "--lifetime", "999h"],
+        ["add-identity-key", __file__, "--issuer", "a", "--audience", "b"]]
+    for arguments in invalid_commands:
         result = admin.run_program(*arguments)
         assert result.returncode == 2 and result.stderr, arguments
     assert admin.run_command("read-audit-log")["records"] == records

@@ -61,8 +61,8 @@ def test_coverage_outage_restore_and_loss_of_the_witnesses(tmp_path: Path) -> No
         wait_until(lambda: network.get_status()["witnesses"]["blocked_takeover_share"] == 1)
         fourth = start_takeover(network, "fourth")
         assert fourth.wait_for_event("sign_in_refused")["retry_after_ms"] > 0
-        command = ["admin", "--network", network.network_file, "--key",
-                   network.network_file.with_name("admin-key.toml"), "--json", "end-lease-wait"]
+        command = ["admin", "--network", str(network.network_file), "--json", "--key",
+                   str(network.network_file.with_name("admin-key.toml")), "end-lease-wait"]
         refusal = run_cedarline(*command)
         assert refusal.returncode != 0 and "can ring" in refusal.stdout + refusal.stderr
         assert not fourth.list_events("signed_in")
