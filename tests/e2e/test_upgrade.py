@@ -106,7 +106,8 @@ def test_restore_of_the_old_program_raises_the_epochs(old_cluster: Cluster) -> N
         replica.wipe_disk()
         (replica.directory / "data-restored").rename(replica.data_directory)
     start_replicas(old_cluster.replicas)
-    assert old_cluster.start_peer(old_cluster.replicas[0]).sign_in("ann")["epoch"] > make_epoch(1_000_000)
+    peer = old_cluster.start_peer(old_cluster.replicas[0])
+    assert peer.sign_in("ann")["epoch"] > make_epoch(1_000_000)
     check_accounts(old_cluster, BACKED_UP_CONTACTS)
 
 

@@ -131,10 +131,9 @@ void Session::handle_session_seen(TimePoint now, const overlay::SeenSession& ses
   }
   const std::uint32_t login_epoch = get_login_epoch(session.epoch);
   const bool is_same_login = login_epoch == get_login_epoch(active_->get_id().epoch);
-  if (is_same_login && session.is_from_ticket) {
-    handle_second_process(now);
-  } else if (!is_same_login && login_epoch <= active_->info.epoch_floor) {
-    // `restore` or `recover` has lost that login, but the overlay refuses every lower epoch.
+  // `restore` or `recover` has lost such a login, but the overlay refuses every lower epoch.
+  const bool is_lost_login = !is_same_login && login_epoch <= active_->info.epoch_floor;
+  if ((is_same_login && session.is_from_ticket) || is_lost_login) {
     handle_second_process(now);
   } else if (sign_in_.is_resuming() && !is_session_reported()) {
     // The resume's answer gives the cause, and that login may be a lost one.

@@ -95,14 +95,14 @@ class SignIn {
     crypto::SigningKeyPair certified_keys;
     /// Only of a password sign-in.
     std::uint64_t installation_id = 0;
-    /// The generation of the key, and so of the challenge, is retired.
-    bool is_challenge_void = false;
     /// Answered when the first attempt ends.
     std::optional<CommandId> command;
     directory::AdmissionToken token;
     TimePoint command_time;
     directory::proto::ChallengeRequest challenge_request;
 
+    /// The generation of the key, and so of the challenge, is retired.
+    bool is_challenge_void = false;
     bool is_attempt_open = false;
     /// The open attempt waits for the disk, whose commit has the attempt's deadline.
     bool is_committing = false;
@@ -110,12 +110,12 @@ class SignIn {
     TimePoint timer;
     DirectoryClient::RequestId request = 0;
     std::uint32_t unanswered_attempt_count = 0;
+    std::optional<std::uint8_t> nearest_replica_index;
     /// Null without Policy::jittered_backoff.
     std::shared_ptr<ConnectivityProbe> connectivity_probe;
     /// Until this time, silence is put down to the disconnection that has just ended.
     TimePoint reconnection_expiry = TimePoint::min();
 
-    std::optional<std::uint8_t> nearest_replica_index;
     overlay::AddressList proposed_supernodes;
     bool is_counter_advanced = false;
     bool is_counter_stored = false;
