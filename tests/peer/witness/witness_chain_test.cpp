@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "directory/core/roster_world.hpp"
+#include "protocol/network/signed_network.hpp"
 #include "protocol/witness/witness_request.hpp"
 #include "support/whole_peer.hpp"
 
@@ -16,7 +17,9 @@ using witness::roster_size;
 /// The pool is exactly one roster, so every supernode is a member.
 class WitnessChainTest : public testing::Test, public RosterWorld {
  protected:
-  WitnessChainTest() : RosterWorld(0) {}
+  WitnessChainTest() : RosterWorld(0) {
+    cluster.config.network.signing_key = signing_keys.public_key;
+  }
 
   void SetUp() override {
     members = add_supernodes(roster_size);
@@ -87,6 +90,7 @@ class WitnessChainTest : public testing::Test, public RosterWorld {
     };
   }
 
+  crypto::SigningKeyPair signing_keys = cluster.suite.derive_signing_keys({7});
   std::deque<WholePeer> peers;
   std::vector<WholePeer*> members;
   WholePeer* ann = nullptr;
@@ -217,6 +221,39 @@ TEST_F(WitnessChainTest, RosterOfARestoredDirectoryRefusesTheLostLogin) {
   EXPECT_TRUE(try_ring(dan, *bob, "bob"));
   lost_ann.start_process();
   EXPECT_FALSE(try_ring(lost_ann, *bob, "bob"));
+}
+
+TEST_F(WitnessChainTest, CallRingsAfterAKeyRotationAndARestartOfSupernodes) {
+  auto& generations = cluster.keys.generations;
+  overlay::NetworkConfig published = cluster.config.network;
+  const auto publish_keys = [&] {
+    published.directory_key = generations[0].exchange_keys.public_key;
+    published.ticket_keys.clear();
+    for (const directory::KeyGeneration& generation : generations) {
+      published.ticket_keys.push_back(generation.ticket_keys.public_key);
+    }
+    cluster.keys.network_serial = ++published.serial;
+    network::sign_config(cluster.suite, signing_keys, signing_keys, published);
+    cluster.keys.signed_network = published.signed_form;
+    for (DirectoryCluster::Replica& replica : cluster.replicas) {
+      replica.directory->set_keys(cluster.keys);
+    }
+    network.run_for(1min);
+  };
+  generations.push_back(directory::derive_key_generation(cluster.suite, crypto::Key{2}));
+  publish_keys();
+  std::swap(generations[0], generations[1]);
+  publish_keys();
+  generations.pop_back();
+  publish_keys();
+  kill_directory();
+  for (WholePeer* member : members | std::views::drop(witness::voucher_quorum)) {
+    restart_peer(*member);
+  }
+  restart_peer(*ann);
+  ASSERT_TRUE(wait_for_event(*ann, EventKind::signed_in, 1min));
+  network.run_for(1min);
+  EXPECT_TRUE(try_ring(*bob, *ann, "ann"));
 }
 
 TEST_F(WitnessChainTest, CallNeedsBothHalvesOfASplitShard) {
