@@ -5,6 +5,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "base/backoff.hpp"
 #include "protocol/witness/roster_map.hpp"
 
 namespace cedarline::directory {
@@ -22,6 +23,8 @@ constexpr Duration improvement_interval = 10min;
 constexpr std::size_t small_improvement_size = 3;
 /// Each live predecessor slows the fences down.
 constexpr std::size_t predecessors_max = 2;
+/// After a roster has ended without a lease. Its members have stored it, and are not told.
+constexpr Backoff creation_backoff{5s, 160s};
 constexpr Duration table_progress_timeout = 2min;
 /// Longer than a candidate's report stays current, so a stopped peer is not chosen again.
 constexpr Duration exclusion_duration = 90s;
@@ -126,6 +129,7 @@ std::optional<proto::RosterCommand> RosterPlanner::plan_change(TimePoint now,
                                                                const ReplicatedState& state,
                                                                const RosterMonitors& monitors) {
   std::erase_if(exclusions_, [&](const auto& exclusion) { return exclusion.second <= now; });
+  track_unleased_rosters(now, monitors);
   const View view{now, state, monitors};
   const RosterTable& table = state.get_rosters();
   std::vector<UserRange> taken_ranges = table.get_unsettled_ranges();
@@ -138,7 +142,8 @@ std::optional<proto::RosterCommand> RosterPlanner::plan_change(TimePoint now,
       }
     }
   }
-  if (const auto gaps = subtract_ranges({}, std::move(taken_ranges)); !gaps.empty()) {
+  if (const auto gaps = subtract_ranges({}, std::move(taken_ranges));
+      !gaps.empty() && now >= next_creation_time_) {
     if (auto command = plan_new_roster(view, gaps.front())) {
       return command;
     }
@@ -162,6 +167,21 @@ std::optional<proto::RosterCommand> RosterPlanner::plan_change(TimePoint now,
   return entry->first->get_roster().renewal_count() == 0
              ? review_unleased_roster(view, *entry->first)
              : review_roster(view, *entry->first, entry->second);
+}
+
+void RosterPlanner::track_unleased_rosters(TimePoint now, const RosterMonitors& monitors) {
+  for (const std::uint64_t position : std::exchange(unleased_positions_, {})) {
+    if (const auto monitor = monitors.find(position); monitor == monitors.end()) {
+      next_creation_time_ = now + creation_backoff.get_limit(failure_count_++);
+    } else if (monitor->second.get_roster().renewal_count() > 0) {
+      failure_count_ = 0;
+    }
+  }
+  for (const auto& [position, monitor] : monitors) {
+    if (monitor.get_roster().renewal_count() == 0) {
+      unleased_positions_.push_back(position);
+    }
+  }
 }
 
 std::vector<MemberOption> RosterPlanner::list_options(const View& view, const UserRange& range,
@@ -236,7 +256,8 @@ std::optional<proto::RosterCommand> RosterPlanner::review_roster(const View& vie
                                                                  const UserRange& own_range) {
   const proto::LiveRoster& roster = monitor.get_roster();
   const Duration age = monitor.get_age(view.now);
-  if (age < (monitor.is_losing_members() ? urgent_replacement_interval : replacement_interval) ||
+  if (view.now < next_creation_time_ ||
+      age < (monitor.is_losing_members() ? urgent_replacement_interval : replacement_interval) ||
       view.state.get_rosters().list_predecessors(roster).size() >= predecessors_max) {
     return std::nullopt;
   }

@@ -30,6 +30,7 @@ class RosterPlanner {
     const RosterMonitors& monitors;
   };
 
+  void track_unleased_rosters(TimePoint now, const RosterMonitors& monitors);
   std::optional<proto::RosterCommand> plan_new_roster(const View& view, UserRange range);
   std::optional<proto::RosterCommand> review_roster(const View& view, const RosterMonitor& monitor,
                                                     const UserRange& own_range);
@@ -44,6 +45,10 @@ class RosterPlanner {
   std::map<UserId, TimePoint> exclusions_;
   std::uint64_t last_reviewed_position_ = 0;
   bool is_urgent_turn_ = false;
+  std::vector<std::uint64_t> unleased_positions_;
+  /// Of the rosters that have ended without a lease since the last that got one.
+  int failure_count_ = 0;
+  TimePoint next_creation_time_ = TimePoint::min();
 };
 
 /// Returns the parts of the roster's range that no later roster for which `counts` holds has.

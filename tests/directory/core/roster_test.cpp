@@ -222,6 +222,17 @@ TEST_F(RosterTest, RosterWhoseMembersNeverAnswerBlocksNoTakeover) {
   add_signed_in_device("ann");
 }
 
+TEST_F(RosterTest, RostersThatGetNoLeaseAreCreatedLessAndLessOften) {
+  network.filter = [](const Packet& packet) {
+    return !directory::has_type(packet.datagram, directory::DatagramType::directive);
+  };
+  add_witnesses(30 * witness::roster_size);
+  network.run_for(2min);
+  EXPECT_LE(load_table().get_last_roster_position(), 5U);
+  network.filter = nullptr;
+  EXPECT_TRUE(wait_for_coverage(2min));
+}
+
 TEST_F(RosterTest, ShardSplitsWithoutAGapInCoverage) {
   add_roster(3 * witness::roster_size);
   primary_client_count = 8000;
