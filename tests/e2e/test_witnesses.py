@@ -9,8 +9,8 @@ from pathlib import Path
 
 import pytest
 
-from driver import (BASE_PORTS, Message, Network, Peer, connect_call, is_running, make_password,
-                    wait_for_audio, wait_until)
+from driver import (BASE_PORTS, CEDARLINE, JsonProcess, Message, Network, Peer, connect_call,
+                    get_subnet, is_running, make_password, wait_for_audio, wait_until)
 
 SUPERNODE_COUNT = 64
 COVERAGE_DEADLINE = 120.0
@@ -49,6 +49,18 @@ def ring_and_hang_up(caller: Peer, callee: Peer, user: str) -> bool:
     return bool(find_events(callee, "ringing"))
 
 
+def run_probe_until_success(network: Network) -> None:
+    """Start a probe on its stored accounts, and stop it after its first successful call."""
+    probe = JsonProcess([CEDARLINE, "probe", "--network", network.network_file, "--state-dir",
+                         network.directory / "probe", "--interval", 1,
+                         "--metrics", f"{get_subnet()}.50:7405"])
+    network.callback(probe.stop_process, signal.SIGKILL)
+    probe.wait_for_event("probe_call", RECOVERY_TIMEOUT, outcome="success")
+    wait_until(lambda: all((network.directory / f"probe/client-{index}/contacts").exists()
+                           for index in range(2)))
+    probe.stop_process(signal.SIGTERM)
+
+
 def test_calls_ring_without_the_directory_but_never_on_a_replaced_device(
         tmp_path: Path, base_port: int) -> None:
     with Network(tmp_path, "--supernodes", SUPERNODE_COUNT, "--base-port", base_port,
@@ -57,6 +69,7 @@ def test_calls_ring_without_the_directory_but_never_on_a_replaced_device(
         wait_until(lambda: network.get_status()["witness_coverage"] == 1, COVERAGE_DEADLINE)
         # Without its stored block list, a device rings for nobody until the directory returns.
         wait_until(lambda: all((tmp_path / user / "contacts").exists() for user in ("bob", "eve")))
+        run_probe_until_success(network)
         old_eve.stop_process(signal.SIGKILL)
         new_eve = network.start_peer("second-device")
         new_eve.send_request("sign_in", user="eve", password=make_password("eve"))
@@ -77,6 +90,7 @@ def test_calls_ring_without_the_directory_but_never_on_a_replaced_device(
         wait_for_audio(bob)
         ann.run_command("hang_up", call_id=call_id)
         bob.wait_for_event("call_ended", call_id=call_id)
+        run_probe_until_success(network)
 
         old_eve = network.start_peer("eve")
         assert not ring_and_hang_up(old_eve, bob, "bob")

@@ -48,7 +48,8 @@ WEAKENED_RULES = [
     ("takeovers", "is_replaced", ["TIMEOUT_ENDS_CALL"]),
     ("enrollment", "is_refused", ["SINGLE_WRITE", "LATE_CANCELLATION"]),
     ("enrollment", "is_acknowledged", ["UNAWAITED_FIRST", "UNAWAITED_SECOND"]),
-    ("answers", "is_command_stale", ["CLOCK_ONLY", "ANY_LATER_REPLY"]),
+    ("answers", "is_command_stale", ["CLOCK_ONLY", "ANY_LATER_REPLY", "DATE_AT_REPLY",
+                                     "UNCHECKED_DATE", "PAUSED_CALLER"]),
 ]
 
 

@@ -145,7 +145,6 @@ void Attachments::handle_result(TimePoint now, const Address& address, std::uint
   add_referrals(now, *response);
   directory_fallback_.handle_overlay_response(now, address);
   if (response->attachment_id() == 0) {
-    is_candidate_due_ |= is_silent_ && response->referrals().empty();
     handle_loss(now, *entry,
                 std::clamp<Duration>(response->retry_after_ms() * 1ms, retry_after_min,
                                      attachment::retry_after_max));

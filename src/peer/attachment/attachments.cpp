@@ -12,6 +12,8 @@ constexpr Duration upgrade_delay = 150ms;
 /// Attempts that are not paced: the first set, and one replacement for each member.
 constexpr int immediate_attempts_max = 2 * attachments_max;
 constexpr Duration search_delay_min = 250ms;
+/// It doubles with each pass over the cached candidates.
+constexpr Backoff candidate_backoff{300ms, 16s};
 constexpr Duration fixed_search_delay = 1s;
 /// The limits of the back-off for a client that cannot be called, one with only standbys, and one
 /// that lacks only a standby.
@@ -228,7 +230,8 @@ void Attachments::update_attachments(TimePoint now) {
   while (const Attachment* surplus = entries_.select_surplus(now, get_target_count(), published_)) {
     leave_supernode(now, *surplus);
   }
-  deadline_ = std::min({deadline_, search_supernodes(now), ping_primary(now)});
+  deadline_ =
+      std::min({deadline_, search_supernodes(now), search_candidates(now), ping_primary(now)});
   for (Attachment& entry : entries_) {
     if (entry.keepalive_time <= now) {
       send_attach(now, entry);
@@ -360,10 +363,6 @@ void Attachments::mark_overdue(TimePoint now, Attachment& entry) {
   entry.overdue_time = no_deadline;
   entry.is_overdue = true;
   silent_request_count_ += is_disconnected() ? 0 : 1;
-  // If the whole pool has failed, only candidates answer. They get about every second attempt.
-  is_candidate_due_ =
-      entries_.count_entries(&Attachment::is_healthy) == 0 &&
-      (is_candidate_due_ || entry.is_confirmed() || context_.random.draw_bernoulli(0.5));
   // An attempt at a dead supernode loads nobody, so the first pass over the cache is not paced.
   if (!entry.is_confirmed() && context_.config.policy.jittered_backoff &&
       entries_.count_entries(&Attachment::is_healthy) == 0 &&
@@ -439,21 +438,39 @@ TimePoint Attachments::search_supernodes(TimePoint now) {
     if (search_time > now) {
       return search_time;
     }
-    const bool is_detached = entries_.count_entries(&Attachment::is_healthy) == 0;
-    const auto candidate = std::exchange(is_candidate_due_, false) && is_detached
-                               ? cache_.select_candidate(held)
-                               : std::nullopt;
     // After a sign-in the cache starts with the location hint, which the directory has spread.
     const Address first = *cache_.select_supernode(now, held, false);
     const bool is_hinted = (published_.empty() || entries_.count_locatable_entries(now) == 0) &&
                            std::ranges::count(entries_.location_hint, first) > 0;
-    entries_.add_entry({.address = candidate.value_or(
-                            is_hinted ? first : *cache_.select_supernode(now, held, true)),
+    entries_.add_entry({.address = is_hinted ? first : *cache_.select_supernode(now, held, true),
                         .is_primary_requested = is_for_primary,
                         .keepalive_time = now});
     next_search_time_ = now + draw_search_delay();
   }
   return no_deadline;
+}
+
+// If the whole pool has failed, only candidates answer. They have their own pace, because the first
+// to serve are flooded, and the back-off of the search would then delay the next attempts.
+TimePoint Attachments::search_candidates(TimePoint now) {
+  if (entries_.count_entries(&Attachment::is_healthy) > 0) {
+    candidate_attempt_count_ = 0;
+    return no_deadline;
+  }
+  if ((!is_silent_ && unanswered_attempt_count_ < attachments_max) ||
+      cache_.get_candidates().empty() || !context_.config.policy.ticket_reattach) {
+    return no_deadline;
+  }
+  if (now >= candidate_attempt_time_) {
+    if (const auto candidate = cache_.select_candidate(entries_.get_addresses())) {
+      entries_.add_entry({.address = *candidate, .keepalive_time = now});
+    }
+    candidate_attempt_time_ =
+        now + candidate_backoff.draw_delay(
+                  context_.random, candidate_attempt_count_ / SupernodeCache::candidates_max, 0.5);
+    candidate_attempt_count_ += candidate_attempt_count_ < UINT8_MAX ? 1 : 0;
+  }
+  return candidate_attempt_time_;
 }
 
 Duration Attachments::draw_search_delay() {

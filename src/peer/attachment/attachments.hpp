@@ -66,6 +66,7 @@ class Attachments final : public overlay::Component,
   TimePoint ping_primary(TimePoint now);
   TimePoint upgrade_standby(TimePoint now);
   TimePoint search_supernodes(TimePoint now);
+  TimePoint search_candidates(TimePoint now);
   Duration draw_search_delay();
   std::optional<Address> select_resume_supernode(TimePoint now);
   void publish_attachments(TimePoint now);
@@ -104,6 +105,7 @@ class Attachments final : public overlay::Component,
   TimePoint ping_time_ = TimePoint::min();
   /// When is_silent_ was set.
   TimePoint silence_time_;
+  TimePoint candidate_attempt_time_ = TimePoint::min();
   TimePoint next_referral_time_;
   TimePoint next_candidate_time_ = TimePoint::min();
   /// Up to here, the client had a primary or has reported that it had none.
@@ -118,8 +120,8 @@ class Attachments final : public overlay::Component,
   /// Requests that have become overdue since any supernode last answered.
   std::uint8_t silent_request_count_ = 0;
   bool is_silent_ = false;
-  /// The next attempt without a healthy attachment goes to a candidate.
-  bool is_candidate_due_ = false;
+  /// Since the client last had a healthy attachment.
+  std::uint8_t candidate_attempt_count_ = 0;
   /// Set while a lost primary has no replacement.
   TimePoint shortage_time_ = no_deadline;
   bool is_active_ = false;

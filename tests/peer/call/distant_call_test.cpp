@@ -68,6 +68,12 @@ struct EarlyAnswerTest : CallTest {
 
 TEST_F(EarlyAnswerTest, ContactFindsTheDirectPathReady) {
   caller.cached_attachments = list_supernodes(3);
+  world.are_witnesses_up = true;
+  EXPECT_TRUE(has_prompt_audio(800ms));
+}
+
+TEST_F(EarlyAnswerTest, PermitOfUpTo600MillisecondsNeedsNoWitnesses) {
+  caller.cached_attachments = list_supernodes(3);
   callee.service_rtt = 600ms;
   EXPECT_TRUE(has_prompt_audio(800ms));
 }
@@ -83,7 +89,8 @@ TEST(DistantAnswerTest, CalleeThatIsAsFarFromTheDirectoryIsHeardInTime) {
   }
 }
 
-// Its permit is dated by the invite, which took a detour: journal/answer-permits.md.
+// Without witnesses, its permit is short, and dated by the invite, which took a detour:
+// journal/answer-permits.md.
 TEST_F(EarlyAnswerTest, ExpectedFailureCalleeThatIsAsFarFromTheDirectoryIsHeardInTime) {
   caller.cached_attachments = list_supernodes(3);
   EXPECT_TRUE(has_prompt_audio(800ms));
