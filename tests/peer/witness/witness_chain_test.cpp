@@ -174,6 +174,66 @@ TEST_P(IslandTest, ReplacedDeviceRingsOnlyWithAThirdFaultyMember) {
   EXPECT_EQ(try_ring(*bob, *ann, "ann"), GetParam() > witness::faulty_members_max);
 }
 
+/// Ann blocks Bob, and then rings without the directory for Eve, but never for him.
+struct StoredBlockTest : WitnessChainTest {
+  void SetUp() override {
+    WitnessChainTest::SetUp();
+    eve = &add_signed_in_peer("eve");
+    network.run_for(10s);
+  }
+
+  void restart_ann_without_directory() {
+    ann->kill_process();
+    kill_directory();
+    ann->start_process();
+    network.run_for(1min);
+  }
+
+  WholePeer* eve = nullptr;
+};
+
+TEST_F(StoredBlockTest, BlockHoldsAfterARestart) {
+  ASSERT_FALSE(ann->run_command({CommandKind::block_user, "bob"}).error);
+  restart_ann_without_directory();
+  EXPECT_FALSE(try_ring(*bob, *ann, "ann"));
+  EXPECT_TRUE(try_ring(*eve, *ann, "ann"));
+}
+
+TEST_F(StoredBlockTest, BlockHoldsIfTheProcessDiesAsItIsSent) {
+  ann->write_duration = 300ms;
+  bool is_sent = false;
+  network.filter = [&](const Packet& packet) {
+    is_sent |= packet.source == ann->host.address && cluster.is_replica(packet.destination.address);
+    return true;
+  };
+  ann->submit_command({CommandKind::block_user, "bob"});
+  ASSERT_TRUE(network.run_until([&] { return is_sent; }, 1s));
+  network.filter = nullptr;
+  ann->kill_process();
+  network.run_for(1s);
+  ASSERT_EQ(bob->run_command({CommandKind::call, "ann"}).error.value().code, ErrorCode::blocked);
+  restart_ann_without_directory();
+  EXPECT_FALSE(try_ring(*bob, *ann, "ann"));
+  EXPECT_TRUE(try_ring(*eve, *ann, "ann"));
+}
+
+TEST_F(StoredBlockTest, RolledBackListRingsForNobody) {
+  const Bytes old_list = ann->records.at(overlay::StateKey::contacts);
+  ASSERT_FALSE(ann->run_command({CommandKind::block_user, "bob"}).error);
+  network.run_for(10s);
+  ann->records[overlay::StateKey::contacts] = old_list;
+  restart_ann_without_directory();
+  EXPECT_FALSE(try_ring(*bob, *ann, "ann"));
+}
+
+TEST_F(StoredBlockTest, FailedChangesDuringTheOutageKeepOtherCallersRinging) {
+  kill_directory();
+  ASSERT_TRUE(ann->run_command({CommandKind::block_user, "bob"}).error);
+  ASSERT_TRUE(ann->run_command({CommandKind::add_contact, "eve"}).error);
+  EXPECT_FALSE(try_ring(*bob, *ann, "ann"));
+  EXPECT_TRUE(try_ring(*eve, *ann, "ann"));
+}
+
 TEST_F(WitnessChainTest, TakeoverWaitsUntilAWitnessPermitHasEnded) {
   network.filter = [this](const Packet& packet) {
     // Every session request fails, so the callee has no permit from the directory.
