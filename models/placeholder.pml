@@ -67,7 +67,10 @@ end:
        :: stopped_count > 0 && !HAS_SPARE_VOTER && running_count >= MAJORITY(count) ->
           placeholder_count++
        :: stopped_count == 0 && placeholder_count > 0 && HAS_SPARE_VOTER -> placeholder_count--
-       :: stopped_count == 0 && running_count > count && MAY_REMOVE_RUNNING -> running_count--
+       :: stopped_count == 0 && running_count > count && MAY_REMOVE_RUNNING ->
+          running_count--;
+          /* The remaining voters tolerate as many failures as the new count promises. */
+          assert(running_count - MAJORITY(VOTER_COUNT) >= count - MAJORITY(count))
        :: count > 3 && running_count >= count - 1 -> count--
        :: count > 4 && running_count >= count - 2 -> count = count - 2
        :: count > 5 && running_count >= count - 3 -> count = count - 3
