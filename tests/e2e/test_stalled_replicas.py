@@ -39,6 +39,19 @@ def test_replica_whose_disk_hangs_is_removed(tmp_path: Path, hung_path: str) -> 
         start_replicas([restarted])
 
 
+@pytest.mark.parametrize("hung_path", [ETCD_DATABASE, "store"])
+def test_leader_whose_disk_hangs_is_removed(tmp_path: Path, hung_path: str) -> None:
+    with Cluster(tmp_path) as cluster:
+        disks = {replica: MockDisk(replica) for replica in cluster.replicas}
+        start_replicas(cluster.replicas)
+        leader, *followers = cluster.list_leader_first()
+        disks[leader].hang_operations(leader.data_directory / hung_path)
+        expected_participants = sorted(map(cluster.replicas.index, followers))
+        wait_until(lambda: any(event["participants"] == expected_participants
+                               for event in followers[0].list_events("configuration_stored")),
+                   RECOVERY_TIMEOUT)
+
+
 @pytest.mark.parametrize("offset", [0, 16384])
 def test_hung_read_of_a_table_file_is_detected(tmp_path: Path, offset: int) -> None:
     with Cluster(tmp_path) as cluster:

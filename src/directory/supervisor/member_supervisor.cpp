@@ -173,6 +173,10 @@ std::string MemberSupervisor::watch_member(RunningMember& process, const MemberS
         (process.has_damaged_files() && (is_unresponsive || has_quorum_without_own_member(view)))) {
       return "its log is damaged";
     }
+    // A hung etcd may still lead, and cannot be asked to transfer the leadership.
+    if (is_unresponsive && state_.is_blocked() && has_quorum_without_own_member(view)) {
+      return "its disk does not respond";
+    }
     tasks.timeout_action = tasks.timeout_policy.choose_action(now, view);
     if (tasks.timeout_action == recovery::ElectionTimeoutPolicy::Action::stop_member) {
       return "its election timeout is too short for the round trips";
@@ -225,8 +229,8 @@ void MemberSupervisor::run_due_task(RunningMember& process, const VotingMember& 
     transfer_leadership(draw_successor(io_, view));
   } else if (is_active_voter(status) && now >= tasks.next_maintenance_time) {
     tasks.next_maintenance_time = now + maintenance_interval;
-    if (process.has_damaged_files()) {
-      // A learner gets a copy of the leader's database.
+    // A learner gets a copy of the leader's database, and only another leader removes this replica.
+    if (process.has_damaged_files() || state_.is_blocked()) {
       transfer_leadership(draw_successor(io_, view));
     }
     maintain_log(member, view);
