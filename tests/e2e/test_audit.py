@@ -8,11 +8,11 @@ from typing import Any
 
 import pytest
 
-from audit.checker import check_record
+from audit.checker import check_record, check_rings, check_sessions
 from audit.record import Event, FaultPeriod, Process, Record, Request, Takeover
 from audit.topology import is_time_namespace_entered_at_exec
 from audit.verdict import Verdict
-from driver import REPOSITORY, Message
+from driver import REPOSITORY, Message, make_epoch
 from namespaces import run_in_namespaces
 
 # The name of a process, and something that it did.
@@ -82,6 +82,30 @@ def test_only_the_latest_device_may_ring_before_its_resume(device: str,
     verdict = Verdict()
     check_record(Record([*processes.values(), restarted]), verdict)
     assert list(verdict.violations) == expected_rules
+
+
+@pytest.mark.parametrize("takeover_time, granted_epoch, expected_rules", [
+    (None, make_epoch(1, 1), set()),
+    (10, make_epoch(1, 1), {"no_stale_ring.start", "single_session.no_stale_command"}),
+    (21.5, make_epoch(1, 1), {"no_stale_ring.end", "single_session.no_stale_command"}),
+    (10, make_epoch(3), {"no_stale_ring.start", "single_session.no_stale_command"}),
+])
+def test_restored_session_may_ring_and_answer_until_another_login(
+        takeover_time: float | None, granted_epoch: int, expected_rules: set[str]) -> None:
+    """The grant of its own resume, which has a higher process counter, does not replace it."""
+    first = Process("old.1", "ann", 0, requests=[make_request(1, "sign_in", {}, "unavailable")],
+                    events=[make_event(2, "signed_in", epoch=make_epoch(1))])
+    restarted = Process("old.2", "ann", 20, first.list_logins(),
+                        requests=[make_request(22, "answer", {"call_id": 7})],
+                        events=[make_event(21, "ringing", call_id=7, user="bob"),
+                                make_event(23, "signed_in", epoch=granted_epoch),
+                                make_event(24, "call_connected", call_id=7)])
+    other = Process("new.1", "ann", 0, events=[
+        make_event(takeover_time, "signed_in", epoch=make_epoch(2))] if takeover_time else [])
+    record, verdict = Record([first, restarted, other]), Verdict()
+    check_rings(record, verdict)
+    check_sessions(record, verdict)
+    assert set(verdict.violations) == expected_rules
 
 
 @pytest.mark.parametrize("expected_rule, steps", [

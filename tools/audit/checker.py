@@ -61,7 +61,7 @@ def check_sessions(record: Record, verdict: Verdict) -> None:
         if request.outcome != "ok":
             continue
         rule, epoch = "no_stale_command", process.get_epoch(request.reply_time)
-        if request.command == "call":
+        if request.command in ("call", "answer"):
             epoch = record.get_session_epoch(process, request.reply_time)
         elif request.command == "sign_in":
             rule, epoch = "epoch_order", request.replies[0]["epoch"]

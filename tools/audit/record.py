@@ -6,6 +6,9 @@ from dataclasses import dataclass, field
 
 from driver import Message
 
+# The low bits of an epoch, which hold the process counter.
+COUNTER_BITS = 21
+
 
 @dataclass
 class Request:
@@ -135,12 +138,20 @@ class Record:
                 for event in process.list_events(name)]
 
     def get_session_epoch(self, process: Process, time: float) -> int:
-        """Before its first grant, a process continues the last session of its state directory."""
+        """Before its first grant, a process continues the last login of its state directory.
+
+        A later grant of that login to the same process confirms the session, and names its epoch.
+        """
+        if epoch := process.get_epoch(time):
+            return epoch
         device = process.name.rpartition(".")[0]
-        return process.get_epoch(time) or max(
+        inherited_epoch = max(
             (grant.epoch for grant in self.grants[process.user]
              if process.inherited_logins and grant.time < process.start_time
              and grant.process.name.rpartition(".")[0] == device), default=0)
+        return next((grant.epoch for grant in self.grants[process.user] if grant.process is process
+                     and grant.epoch >> COUNTER_BITS == inherited_epoch >> COUNTER_BITS),
+                    inherited_epoch)
 
     def get_replacement_time(self, user: str, epoch: int) -> float:
         """Return when a session above `epoch` was first acknowledged, or infinity."""
