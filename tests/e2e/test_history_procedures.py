@@ -59,7 +59,9 @@ def test_replica_that_is_paused_during_a_shrink_acknowledges_no_write(cluster: C
 
 def test_restart_of_every_replica_does_not_cancel_a_shrink(cluster: Cluster) -> None:
     writer = cluster.start_writer(cluster.replicas[0])
-    run_successfully(*make_command(cluster, "remove-replicas", "--keep", 1, "--for-restore"))
+    output = run_successfully(*make_command(cluster, "remove-replicas", "--keep", 1,
+                                            "--for-restore"))
+    assert "even after a restart" in output
     kill_replicas(cluster.replicas)
     for replica in cluster.replicas:
         replica.start_process()

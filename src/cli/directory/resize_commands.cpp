@@ -45,8 +45,9 @@ void run_removal(const ResizeArguments& arguments) {
                              arguments.is_for_restore);
   if (arguments.is_for_restore) {
     fmt::print(
-        "The replicas serve no client until they restart. Run `backup`, stop them all, keep only\n"
-        "the first of peer_addresses on replica 0, and run `restore --single-replica` there.\n");
+        "The replicas serve no client now, even after a restart. Run `backup`, stop them all,\n"
+        "keep only the first of peer_addresses on replica 0, and run `restore --single-replica`\n"
+        "there. `remove-replicas --keep` with the present replica count cancels.\n");
     return;
   }
   fmt::print(
