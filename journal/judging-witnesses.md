@@ -41,3 +41,41 @@ keep the pairs within each side: an island's calls are the ones that witnesses e
 
 The simulator does not run the recovery protocol. With `lost_count` alone it would have resumed any majority, where real replicas wait for an operator. It now stops the log for
 good if a formation would lack more than the one replica that an even count can spare.
+
+## Broken builds
+
+Both run `tests/mutants/witnesses.toml`, which the product passes.
+
+| Build | Stale rings on seeds 1, 2, 3 | Caught by 40 random outages |
+|---|---|---|
+| `no_fence`: a takeover waits for no witness | 33, 32, 37 | 14 |
+| `disjoint_quorums`: R = 3 | 19, 27, 10 | 6 |
+
+The first `no_fence` only kept the floor from the witnesses, and its scenario hid old devices until an outage began. Nothing rang. The cause was not traced: notices and
+the witnesses' highest ticket both stop such a device too. The fence is the only defence where the old device and R witnesses are on the other side of a split.
+
+`no_retry` became `late_retry`. Takeovers now often wait for a fence, and without any retry 16% of the writes had no session to read them back, so the run was invalid.
+
+## Random outages
+
+`simulate scenarios/random-outages.toml --random-faults N --outages`: 200 clients, 48 of them eligible, 120 s and about 5 CPU-seconds each.
+
+| Schedules that had | 1,167 at `9fe9ce68` | 1,773 at `38a6d703`, and 232 at `055500fe` |
+|---|---|---|
+| Acknowledged floors | 1,167 | 2,004 |
+| Rings without the directory | 777 | 1,351, with 132,162 rings |
+| Rolled-back witnesses | 791 | 1,389 |
+| A takeover granted across a split | 264 | 410 |
+| A dial from or to a replaced device without the directory | 391 | 650, with 4,419 dials |
+| A violation | **8** | 0 |
+
+24 more of 30 minutes passed at the first commit. No schedule outlasts a lease, splits a shard, restores the directory or has a lying witness; only models and unit tests cover those.
+
+| Find | Cause |
+|---|---|
+| Seven schedules: a user's only device was told `not_signed_in` | A restart after a password change whose outcome it did not know. Fixed; the seeds pass |
+| One: a stranger rang an invisible user | The checker was wrong: the two had dialled each other |
+| The broken builds' own scenario: every takeover was refused from 140 s on | Under 70% loss the directory abandoned a successor every 2 s. A witness keeps 16 memberships and forgets the oldest, which was the live roster, for good. The directory now backs off. The first guess, that absent members were no longer polled, was wrong |
+
+The schedules judge only safety, so they could not have shown the last. In 78 of the 2,005, a takeover still waited at the end. Of 31 such schedules that were read, 30 had lost a replica or
+the state of many witnesses, after which the design waits for an operator or a lease.
