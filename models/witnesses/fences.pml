@@ -8,6 +8,9 @@
  * A wait that starts after the callee's request outlasts its permit. A wait that started before
  * may end at any time, so a request clears it. A paused witness clock only lengthens a wait.
  *
+ * With ERASURES, any witness may lose its key. The next process at its location states that, and
+ * a wait later the directory counts it as an acknowledger. A false statement is one of the FAULTS.
+ *
  * Each of these variants must fail:
  *   SMALL_OVERLAP         W + R - N equals FAULTS
  *   EXTRA_LIAR            FAULTS + 1 witnesses lie
@@ -23,6 +26,8 @@
  *   UNSYNCED_FLOOR        a witness acknowledges a floor that is only in memory
  *   SIGNING_DURING_SYNC   a witness ends its wait on receipt, and signs until the sync ends
  *   NO_DIRECTORY_WAIT     W acknowledgements suffice, whatever the directory has permitted
+ *   NO_ERASURE_WAIT       an erased witness counts at once
+ *   EXTRA_FALSE_ERASURE   a further witness is stated to be erased, and returns (a stated limit)
  */
 
 #include "sets.inc"
@@ -32,6 +37,10 @@
 #define R 3
 #define W 3
 #define FAULTS 1
+#endif
+
+#if defined(NO_ERASURE_WAIT) || defined(EXTRA_FALSE_ERASURE)
+#define ERASURES
 #endif
 
 #ifdef SMALL_OVERLAP
@@ -104,7 +113,27 @@ end:
        _pid < faulty_count ->
        REMOVE(in_memory, _pid); REMOVE(on_disk, _pid); REMOVE(waiting, _pid)
      }
-  od
+#ifdef ERASURES
+  :: d_step { _pid < faulty_count -> ADD(acknowledgers, _pid) }
+#ifdef EXTRA_FALSE_ERASURE
+  :: d_step { _pid == faulty_count -> ADD(acknowledgers, _pid) }
+#endif
+  :: atomic { /* Its process ends for good, and the directory applies the statement. */
+       _pid >= faulty_count ->
+       REMOVE(in_memory, _pid); REMOVE(on_disk, _pid);
+#ifdef NO_ERASURE_WAIT
+       REMOVE(waiting, _pid);
+#else
+       ADD(waiting, _pid);
+#endif
+       break
+     }
+#endif
+  od;
+end_erased:
+  atomic { !HAS(waiting, _pid) -> ADD(acknowledgers, _pid) }
+end_counted:
+  false
 }
 
 active proctype run_callee() {
@@ -159,7 +188,8 @@ end:
      }
   :: is_committed = true
   :: d_step {
-       COUNT(acknowledgers) >= FENCE_QUORUM && !is_directory_waiting -> is_acknowledged = true
+       is_committed && COUNT(acknowledgers) >= FENCE_QUORUM && !is_directory_waiting ->
+       is_acknowledged = true
      }
   od
 }

@@ -10,6 +10,7 @@ DEPTH_MAX = 500_000
 CONFIGURATIONS = [
     *((path.stem, "") for path in sorted((MODEL_DIRECTORY / "witnesses").glob("*.pml"))),
     ("fences", "-DN=4 -DR=3 -DW=4 -DFAULTS=2"),
+    ("fences", "-DERASURES"),
     ("rosters", "-DN=3 -DR=2 -DW=3 -DFAULTS=1"),
     ("rosters", "-DN=3 -DR=3 -DW=2 -DFAULTS=1"),
     ("certificates", "-DREQUESTS_MAX=4"),
@@ -21,7 +22,7 @@ WEAKENED_RULES = [
         "SMALL_OVERLAP", "EXTRA_LIAR", "EXTRA_ROLLBACK", "REPEATED_SIGNER", "NO_NONCE",
         "EXPIRY_FROM_REPLY", "PAUSED_CALLEE", "CALLEE_ROSTER_ONLY", "CALLEE_WAIT_ONLY",
         "NO_WITNESS_WAIT", "NO_START_WAIT", "UNSYNCED_FLOOR", "SIGNING_DURING_SYNC",
-        "NO_DIRECTORY_WAIT"]),
+        "NO_DIRECTORY_WAIT", "NO_ERASURE_WAIT", "EXTRA_FALSE_ERASURE"]),
     ("rosters", "is_stale_ring", [
         "EARLY_SIGNING", "IGNORED_GAP", "REPLACING_LOAD", "TRIMMED_TABLE", "NO_RANGE_CHECK",
         "UNNAMED_ROSTER", "PARENT_ENDS_EARLY", "ROSTERS_AT_PRECHECK", "POOLED_QUORUM",

@@ -21,6 +21,17 @@ inline void refuse_until_fenced(const ServiceContext& context, const Requester& 
   context.sender.send_failure(requester, {ErrorCode::unavailable, retry_after});
 }
 
+/// Passes on a sign-in's statement that the user's witness key is lost. A login since its challenge
+/// voids it, because that session may have offered another key.
+inline void report_erasure(TimePoint now, const ServiceContext& context, UserId user,
+                           const proto::PasswordSignIn& request) {
+  const auto lock = context.state.lock_for_reading();
+  if (const SessionRow* row = context.state.get_sessions().find_row(user);
+      row != nullptr && row->generation == request.challenge().generation()) {
+    context.rosters.handle_erasure(now, user, request.erased_location());
+  }
+}
+
 /// Refuses a rise of the user's login epoch if its fence would be blocked, which spares the current
 /// session. The caller does not hold the state's lock.
 inline bool try_refuse_replacement(TimePoint now, const ServiceContext& context,

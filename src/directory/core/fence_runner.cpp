@@ -38,7 +38,33 @@ void FenceRunner::add_fence(TimePoint send_time, UserId user, const Fence& fence
   erase_fence(user);
   Run& run = runs_[user] = {.fence = fence};
   run.ready_times.fill(no_deadline);
-  schedule_run(user, run, send_time);
+  add_erased_members(run);
+  schedule_run(user, run, run.is_finished() ? no_deadline : send_time);
+}
+
+void FenceRunner::add_erased_members(Run& run) const {
+  run.acknowledgements |= erased_members_;
+  for (std::size_t index = 0; index < witness::roster_size; ++index) {
+    if (erased_members_[index]) {
+      run.ready_times[index] = TimePoint::min();
+    }
+  }
+}
+
+std::vector<UserId> FenceRunner::set_erased_members(const MemberSet& members) {
+  std::vector<UserId> finished_users;
+  if (std::exchange(erased_members_, members) == members) {
+    return finished_users;
+  }
+  for (auto& [user, run] : runs_) {
+    const bool was_finished = run.is_finished();
+    add_erased_members(run);
+    if (run.is_finished() && !was_finished) {
+      schedule_run(user, run, no_deadline);
+      finished_users.push_back(user);
+    }
+  }
+  return finished_users;
 }
 
 void FenceRunner::erase_fence(UserId user) {
@@ -48,8 +74,9 @@ void FenceRunner::erase_fence(UserId user) {
 }
 
 void FenceRunner::expedite_fence(TimePoint now, UserId user) {
-  if (const auto match = runs_.find(user);
-      match != runs_.end() && match->second.transmission_count == 0) {
+  if (const auto match = runs_.find(user); match != runs_.end() &&
+                                           match->second.transmission_count == 0 &&
+                                           !match->second.is_finished()) {
     schedule_run(user, match->second, std::min(now, match->second.due_time));
   }
 }

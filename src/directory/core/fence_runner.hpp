@@ -31,6 +31,8 @@ class FenceRunner {
   /// Replaces the user's earlier fence. The first transmission is at `send_time`.
   void add_fence(TimePoint send_time, UserId user, const Fence& fence);
   void erase_fence(UserId user);
+  /// They acknowledge every floor. Returns the users whose fence that finishes.
+  std::vector<UserId> set_erased_members(const MemberSet& members);
   /// Makes a fence that has not been sent yet due.
   void expedite_fence(TimePoint now, UserId user);
   Progress get_progress(UserId user, const Fence& fence) const;
@@ -69,8 +71,10 @@ class FenceRunner {
     std::vector<std::pair<UserId, std::uint64_t>> fences;
   };
 
+  void add_erased_members(Run& run) const;
   void schedule_run(UserId user, Run& run, TimePoint due_time);
 
+  MemberSet erased_members_;
   std::map<UserId, Run> runs_;
   absl::btree_set<std::pair<TimePoint, UserId>> schedule_;
   /// By nonce, which ascends.

@@ -57,6 +57,7 @@ proto::PoolMember RoleReportService::build_member(TimePoint now, UserId user, co
   if (report.witness_key().size() == sizeof(crypto::PublicKey)) {
     copy.set_witness_key(report.witness_key());
     copy.set_uplink_kbps(report.uplink_kbps());
+    copy.set_state_location(report.state_location());
   }
   const Address target = wire::to_address(report.audit().target());
   const std::int64_t period = get_audit_period(now);

@@ -56,8 +56,12 @@ RosterMonitor::RosterMonitor(TimePoint now, const RosterTable& table,
     members_[index] = {.key = *wire::parse_fixed_field<crypto::PublicKey>(member.key()),
                        .user = UserId{member.user()},
                        .address = wire::to_address(member.ipv4_address()),
+                       .state_location = member.state_location(),
                        .due_time = now,
                        .table_progress_time = now};
+  }
+  if (roster.renewal_count() > 0) {
+    first_lease_time_ = now - publication_time;  // Before this replica's start.
   }
   update_roster(now, table);
 }
@@ -67,6 +71,11 @@ void RosterMonitor::update_roster(TimePoint now, const RosterTable& table) {
   roster_.set_renewal_count(roster.renewal_count());
   roster_.set_is_retiring(roster.is_retiring());
   roster_.set_is_succession_known(roster.is_succession_known());
+  for (std::size_t index = 0; index < members_.size(); ++index) {
+    if (MemberSet(roster.erased_members())[index] && !members_[index].erasure_time) {
+      members_[index].erasure_time = now;
+    }
+  }
   if (roster.renewal_count() > 0 && !first_lease_time_) {
     first_lease_time_ = now;
   }
@@ -74,6 +83,18 @@ void RosterMonitor::update_roster(TimePoint now, const RosterTable& table) {
     retirement_mark_ = table.get_history_number() + 1;
     poll_members_now(now);
   }
+}
+
+// A member that answers disproves its erasure, as after a deletion under a running process.
+std::vector<UserId> RosterMonitor::update_erasures(TimePoint now) {
+  MemberSet erased_members;
+  for (std::size_t index = 0; index < members_.size(); ++index) {
+    MemberState& member = members_[index];
+    erased_members[index] = member.is_erased =
+        member.erasure_time && now >= *member.erasure_time + witness::witness_wait &&
+        member.is_absent();
+  }
+  return fences_.set_erased_members(erased_members);
 }
 
 void RosterMonitor::announce_successor(TimePoint now) {

@@ -6,6 +6,9 @@
 
 namespace cedarline::directory {
 
+/// From a roster's first lease until supernodes have fetched it.
+inline constexpr Duration publication_time = 10s;
+
 struct OutgoingDirective {
   Address address;
   crypto::PublicKey member_key{};
@@ -18,6 +21,11 @@ struct MemberState {
   UserId user{};
   /// The latest that a role report has proved.
   Address address;
+  std::uint64_t state_location = 0;
+  /// When this replica learnt from the log that the key is lost.
+  std::optional<TimePoint> erasure_time;
+  /// Its last signature has expired since, and it is absent. That stands for any acknowledgement.
+  bool is_erased = false;
 
   TimePoint due_time;
   TimePoint send_time;
@@ -67,6 +75,8 @@ class RosterMonitor {
 
   /// Follows each change of the table.
   void update_roster(TimePoint now, const RosterTable& table);
+  /// Updates MemberState::is_erased. Returns the users whose fence that finishes in this roster.
+  std::vector<UserId> update_erasures(TimePoint now);
   /// Tells the members that the roster has a successor.
   void announce_successor(TimePoint now);
   void poll_directives(TimePoint now, const Inputs& inputs, std::vector<OutgoingDirective>& output);
@@ -106,7 +116,9 @@ class RosterMonitor {
         [&](const MemberState& member) { return is_signing(member) && member.lease_expiry > now; });
   }
   bool has_fence_quorum() const {
-    return witness::roster_size - count_members(&MemberState::is_absent) >= witness::fence_quorum;
+    return count_members([](const MemberState& member) {
+             return !member.is_absent() || member.is_erased;
+           }) >= witness::fence_quorum;
   }
   /// A replacement takes about 20 s, and needs a quorum to be left at its end.
   bool is_losing_members() const {

@@ -59,6 +59,7 @@ proto::RosterCommand build_creation(const ReplicatedState& state, const UserRang
     proto::RosterMember& member = *creation.add_members();
     *member.mutable_key() = as_string_view(option.candidate.key);
     member.set_user(to_underlying(option.candidate.user));
+    member.set_state_location(option.candidate.state_location);
     member.set_ipv4_address(option.candidate.address.to_integer());
   }
   return command;
@@ -94,7 +95,7 @@ std::vector<MemberOption> list_incumbents(TimePoint now, const ReplicatedState& 
     const bool has_other_key = reported != nullptr && reported->key != member.key;
     const bool has_left = is_absent_for(member, now, is_urgent ? 0s : absence_max) &&
                           (trusts_silence || reported == nullptr || !pool.is_available(*reported));
-    const bool has_failed = has_left || (has_other_key && member.is_absent()) ||
+    const bool has_failed = has_left || member.is_erased || (has_other_key && member.is_absent()) ||
                             pool.get_listing(member.address) == Listing::evicted ||
                             state.get_settings().is_banned(member.user, member.address);
     WitnessCandidate candidate =
@@ -103,6 +104,7 @@ std::vector<MemberOption> list_incumbents(TimePoint now, const ReplicatedState& 
                                                .uplink_kbps = UINT32_MAX,
                                                .uptime = pool.get_observed_uptime(member.user)};
     candidate.key = member.key;
+    candidate.state_location = member.state_location;
     candidate.address = member.address;
     options.push_back({candidate, has_failed ? Membership::failed : Membership::incumbent});
   }

@@ -15,9 +15,7 @@ constexpr Duration maintenance_interval = 1s;
 constexpr Duration fence_rank_delay = 1s;
 /// The log may lose a command.
 constexpr Duration proposal_interval = 2s;
-/// From a roster's first lease until supernodes have fetched it.
-constexpr Duration publication_time = 10s;
-/// Those that hear of it only from other supernodes take longer.
+/// Supernodes that hear of a roster only from others take longer.
 constexpr Duration retirement_delay = 2 * publication_time;
 /// Of a predecessor. Any fence quorum then includes a sound member that knows of the successor.
 constexpr std::size_t succession_quorum = witness::permit_quorum;
@@ -89,7 +87,7 @@ bool RosterService::handle_entry(TimePoint now, const RosterEvents& events) {
 }
 
 void RosterService::update_monitors(TimePoint now) {
-  std::erase_if(monitors_, [&](const auto& entry) {
+  const std::size_t ended_count = std::erase_if(monitors_, [&](const auto& entry) {
     if (table_.get_rosters().contains(entry.first)) {
       return false;
     }
@@ -102,12 +100,20 @@ void RosterService::update_monitors(TimePoint now) {
     }
     return true;
   });
+  if (ended_count > 0) {
+    member_locations_.clear();
+  }
   for (const auto& [position, roster] : table_.get_rosters()) {
     wire::Writer input;
     const std::uint64_t first_nonce =
         crypto::compute_short_tag(nonce_key_, input.write(position).get_view()) >> 1;
     const auto [entry, is_new] = monitors_.try_emplace(position, now, table_, roster, first_nonce);
     is_record_outdated_ |= is_new;
+    if (is_new || ended_count > 0) {
+      for (const proto::RosterMember& member : roster.members()) {
+        member_locations_.insert(member.state_location());
+      }
+    }
     if (!is_new) {
       entry->second.update_roster(now, table_);
     }
@@ -121,8 +127,29 @@ void RosterService::update_fence(TimePoint now, UserId user) {
     if (fence != nullptr && roster->position() < fence->position) {
       const std::uint32_t rank = state_.get_replica_rank(to_underlying(user));
       runner.add_fence(now + (rank + 1) * fence_rank_delay, user, *fence);
+      if (runner.get_progress(user, *fence).is_finished) {
+        fence_checks_.emplace(now, user);
+      }
     } else {
       runner.erase_fence(user);
+    }
+  }
+}
+
+void RosterService::handle_erasure(TimePoint now, UserId user, std::uint64_t state_location) {
+  const std::scoped_lock lock(mutex_);
+  if (state_location == 0 || !member_locations_.contains(state_location)) {
+    return;
+  }
+  for (const auto& [position, monitor] : monitors_) {
+    for (std::uint32_t index = 0; index < witness::roster_size; ++index) {
+      if (const MemberState& member = monitor.get_members()[index];
+          member.user == user && member.state_location == state_location && !member.erasure_time) {
+        proto::RosterCommand command;
+        command.set_position(position);
+        command.set_erase_member(index);
+        propose_command(now, std::move(command));
+      }
     }
   }
 }
@@ -299,6 +326,11 @@ void RosterService::propose_command(TimePoint now, proto::RosterCommand command)
 }
 
 void RosterService::maintain_rosters(TimePoint now) {
+  for (RosterMonitor& monitor : monitors_ | std::views::values) {
+    for (const UserId user : monitor.update_erasures(now)) {
+      fence_checks_.emplace(now, user);
+    }
+  }
   publisher_.publish_rosters(table_);
   update_status(now);
   const auto has_position = [](const auto& left, const auto& right) {
@@ -348,7 +380,8 @@ std::optional<proto::RosterCommand> RosterService::find_roster_command(TimePoint
     command.set_expire_roster(roster.renewal_count());
   } else if (roster.is_retiring()) {
     if (monitor.count_members([&](const MemberState& member) {
-          return member.has_retired || (roster.is_abandoned() && member.is_absent());
+          return member.has_retired || member.is_erased ||
+                 (roster.is_abandoned() && member.is_absent());
         }) < witness::fence_quorum) {
       return std::nullopt;
     }
@@ -374,8 +407,10 @@ bool RosterService::announce_succession(TimePoint now, const RosterMonitor& succ
   for (const proto::LiveRoster* roster : table_.list_predecessors(successor.get_roster())) {
     RosterMonitor& predecessor = monitors_.at(roster->position());
     predecessor.announce_successor(now);
-    is_known &= roster->is_succession_known() ||
-                predecessor.count_members(&MemberState::has_successor) >= succession_quorum;
+    is_known &=
+        roster->is_succession_known() || predecessor.count_members([](const MemberState& member) {
+          return member.has_successor || member.is_erased;
+        }) >= succession_quorum;
   }
   return is_known;
 }

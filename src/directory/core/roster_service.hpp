@@ -3,6 +3,8 @@
 #include <atomic>
 #include <mutex>
 
+#include <absl/container/flat_hash_set.h>
+
 #include "directory/core/proposer.hpp"
 #include "directory/core/roster_handover.hpp"
 #include "directory/core/roster_planner.hpp"
@@ -30,6 +32,8 @@ class RosterService {
 
   /// On the thread that applies the log. Returns whether poll_timeout has become earlier.
   bool handle_entry(TimePoint now, const RosterEvents& events);
+  /// `user` has proved its password from `state_location`, which has no witness key.
+  void handle_erasure(TimePoint now, UserId user, std::uint64_t state_location);
   /// Returns false unless `datagram` is a witness's report or a query for rosters.
   bool try_handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram,
                            Transport& transport);
@@ -88,6 +92,8 @@ class RosterService {
 
   mutable std::mutex mutex_;
   RosterMonitors monitors_;
+  /// The state locations of all members, so that most sign-ins need one look-up.
+  absl::flat_hash_set<std::uint64_t> member_locations_;
   RosterPlanner planner_;
   RecordAdoption adoption_;
   bool is_record_outdated_ = true;

@@ -248,6 +248,9 @@ bool RosterTable::apply_roster_command(proto::LiveRoster& roster,
   } else if (command.has_end_roster() || (command.has_expire_roster() && is_current(roster) &&
                                           command.expire_roster() == roster.renewal_count())) {
     erase_roster(roster.position());
+  } else if (command.has_erase_member() && command.erase_member() < witness::roster_size) {
+    roster.set_erased_members(roster.erased_members() | (1U << command.erase_member()));
+    store_record(roster.position(), roster);
   } else if (command.has_end_last_roster() && !is_current(roster) &&
              list_predecessors(roster).empty()) {
     settle_range(get_range(roster));

@@ -225,6 +225,7 @@ bool SignInService::handle_password_sign_in(TimePoint now, const Requester& requ
     context_.sender.send_failure(requester, {ErrorCode::challenge_expired});
     return true;
   }
+  report_erasure(now, context_, device.user, request);
   if (try_refuse_replacement(now, context_, requester, device.user)) {
     return true;
   }

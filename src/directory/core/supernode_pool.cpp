@@ -58,7 +58,8 @@ void SupernodePool::add_report(UserId user, const proto::PoolMember& report) {
                                        .role = member.is_unreachable ? Role::client : member.role,
                                        .uplink_kbps = report.report().uplink_kbps(),
                                        .uptime = uptimes_.get_uptime(user),
-                                       .report_time = time_});
+                                       .report_time = time_,
+                                       .state_location = report.report().state_location()});
   }
   if (member.role == Role::supernode) {
     supernode_indices_[user] = supernodes_.size();

@@ -22,6 +22,8 @@ struct WitnessCandidate {
   Duration uptime{};
   /// In the pool's time.
   Duration report_time{};
+  /// See proto::RoleReport.
+  std::uint64_t state_location = 0;
 };
 
 /// One entry for each account. A full table tends to keep the longest uptimes.

@@ -37,7 +37,7 @@ class HostActor final : public Actor, private HostPlatform {
     return shares_records_ ? &world_.record_pool : nullptr;
   }
   overlay::StateStore& get_state_store() override { return state_store_; }
-  void erase_state() override { state_store_ = {}; }
+  void erase_state() override { state_store_ = MemoryStateStore(index_ + 1); }
   overlay::StateStore& get_backup_store() override { return backup_store_.get_mutable(); }
   void send_message(DeviceIndex receiver, const HostMessage& message) override;
   DeviceIndex find_host(const Address& address) const override { return world_.find_host(address); }
@@ -51,7 +51,7 @@ class HostActor final : public Actor, private HostPlatform {
   Phase phase_ = Phase::warm_up;
   bool is_busy_ = false;
   bool shares_records_;
-  MemoryStateStore state_store_;
+  MemoryStateStore state_store_{index_ + 1};
   Lazy<MemoryStateStore> backup_store_;
   /// Null while the CPU time of this host is free.
   std::unique_ptr<SimulatedProcessor> processor_;

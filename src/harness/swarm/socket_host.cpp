@@ -168,7 +168,7 @@ std::unique_ptr<overlay::StateStore> SocketHost::open_store(std::string_view cat
   if (is_standalone_) {
     return std::make_unique<runtime::FileStateStore>(get_store_directory(category));
   }
-  return std::make_unique<MemoryStateStore>();
+  return std::make_unique<MemoryStateStore>(index_ + 1);
 }
 
 void SocketHost::erase_state() {

@@ -11,6 +11,10 @@ namespace cedarline::harness {
 /// The state directory of a peer that shares its process with others.
 class MemoryStateStore final : public overlay::StateStore {
  public:
+  /// `location` tells hosts apart.
+  explicit MemoryStateStore(std::uint64_t location = 0) : location_(location) {}
+
+  overlay::StateIdentity get_identity() const override { return {.location = location_}; }
   std::optional<Bytes> load_record(overlay::StateKey key) override;
   bool store_record(overlay::StateKey key, ByteView record) override;
   bool store_shared_record(overlay::StateKey key,
@@ -19,6 +23,7 @@ class MemoryStateStore final : public overlay::StateStore {
  private:
   std::size_t get_offset(overlay::StateKey key) const;
 
+  std::uint64_t location_;
   std::shared_ptr<const overlay::EncodableRecord> contacts_;
   /// The other small records, in order of key. They share one allocation.
   Bytes records_;

@@ -5,6 +5,7 @@
 #include "crypto/user_name.hpp"
 #include "peer/session/errors.hpp"
 #include "peer/session/session.hpp"
+#include "peer/session/state_location.hpp"
 #include "protocol/directory/session_request.hpp"
 #include "wire/protobuf.hpp"
 
@@ -423,6 +424,10 @@ void Session::report_role(TimePoint now, const overlay::RoleReport& report,
   if (report.witness_key) {
     *operation.mutable_witness_key() = as_string_view(*report.witness_key);
     operation.set_uplink_kbps(report.uplink_kbps);
+    if (const auto* session = get_session()) {
+      operation.set_state_location(
+          hash_state_location(context_.state_store, session->ticket.claims.user));
+    }
   }
   send_request(now, std::move(request), now + command_timeout,
                adapt_callback(std::move(callback), convert_pool));

@@ -5,6 +5,7 @@
 #include "peer/attachment/supernode_cache.hpp"
 #include "peer/session/errors.hpp"
 #include "peer/session/request_key.hpp"
+#include "peer/session/state_location.hpp"
 #include "protocol/directory/location_hint.hpp"
 #include "protocol/directory/token.hpp"
 #include "wire/protobuf.hpp"
@@ -392,6 +393,10 @@ void SignIn::send_password_step(TimePoint now) {
     *request.mutable_sign_in()->mutable_device_key() =
         as_string_view(progress_->certified_keys.public_key);
     request.mutable_sign_in()->set_installation_id(progress_->installation_id);
+    if (!context_.state_store.load_record(overlay::StateKey::witness)) {
+      request.mutable_sign_in()->set_erased_location(
+          hash_state_location(context_.state_store, crypto::derive_user_id(progress_->user_name)));
+    }
     *request.mutable_sign_in()->mutable_challenge() = *progress_->challenge;
     record_sent_date(now);
     const auto nearest_index = std::exchange(progress_->nearest_replica_index, std::nullopt);

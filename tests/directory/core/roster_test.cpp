@@ -191,8 +191,8 @@ TEST_F(RosterTest, MembersThatLeaveForGoodWithinAMinuteBlockNoTakeover) {
   EXPECT_TRUE(device.wait_until_signed_in(1min));
 }
 
-// A storm that erases the state of 30% of the peers at once does this to a third of the shards.
-TEST_F(RosterTest, ExpectedFailureUsersSignInWithinTenMinutesAfterElevenMembersLoseTheirState) {
+// As when their machines are installed again, and get new machine ids.
+TEST_F(RosterTest, ExpectedFailureUsersSignInWithinTenMinutesAfterElevenMembersVanish) {
   add_signed_in_device("ann");
   add_roster(3 * witness::roster_size);
   stop_members(witness::roster_size - witness::fence_quorum + 1);

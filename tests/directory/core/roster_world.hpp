@@ -65,6 +65,8 @@ class ScriptedWitness final : public Node {
   UserId user;
   crypto::SigningKeyPair keys;
   Role role = Role::candidate;
+  std::uint64_t session_id = 1;
+  std::uint64_t state_location = 0;
   /// By history number.
   std::map<std::uint32_t, Table> tables;
   std::map<witness::RosterId, Membership> memberships;
@@ -263,10 +265,11 @@ struct RosterWorld : DirectoryWorld, private Node {
     for (const ScriptedWitness& witness : witnesses) {
       directory::proto::Command command;
       command.set_user(to_underlying(witness.user));
-      command.set_session_id(1);
+      command.set_session_id(witness.session_id);
       command.mutable_report_role()->set_address(witness.host.address.to_integer());
       directory::proto::RoleReport& report = *command.mutable_report_role()->mutable_report();
       report.set_role(to_underlying(witness.role));
+      report.set_state_location(witness.state_location);
       report.set_primary_client_count(primary_client_count);
       *report.mutable_witness_key() = as_string_view(witness.keys.public_key);
       if (wire::Writer writer; witness.is_running()) {
