@@ -1,6 +1,7 @@
 # Witnesses that lose their state block password sign-ins
 
-**Open.** `RosterTest.ExpectedFailureUsersSignInWithinTenMinutesAfterElevenMembersLoseTheirState`.
+**Fixed for machines that keep their id, path and account** (`ErasedMemberTest`). **Open** for members that vanish without those:
+`RosterTest.ExpectedFailureUsersSignInWithinTenMinutesAfterElevenMembersVanish`.
 
 ## Problem
 
@@ -19,7 +20,19 @@ which version 0.2 kept. With the 5% of the shipped scenarios, the chance is belo
 | Once six members have been absent for 10 s, at most every 30 s; it retires 20 s after its successor's lease | Two violate the promise. In a third, takeovers wait up to 129 s |
 | Once four are absent, at most every 10 s; it retires after 10 s | One violates it. In the others they wait at most 12 s |
 
-The second is what runs. These are the seeds on which the problem was found. Detection takes up to 8 s and a replacement about 15 s, so no such rule helps in a storm of a few seconds.
+The second runs, with erasures. These are the seeds on which the problem was found. Detection takes up to 8 s and a replacement about 15 s, so no such rule helps in a storm of a few seconds.
+
+## Erasures
+
+Only the member's owner can know that its key is gone, and the owner could acknowledge anything with that key. So its word costs no new trust. A role report names a hash of the machine id, the path and the
+user. A password sign-in repeats it if that state directory, which the process has locked, has no witness record. The directory takes that before it refuses the sign-in, unless another login has followed the challenge.
+One witness wait after the log entry, the member counts for fences and retirements, but only while it is absent.
+
+The hash travels inside the encrypted, password-proved request, so it needs no key pair of its own. `fences.pml` passes with `-DERASURES`. It fails without the wait (`NO_ERASURE_WAIT`), and if a false
+statement exceeds the budget of faulty members (`EXTRA_FALSE_ERASURE`). Retirements are not modelled separately. False statements can be correlated: an update that leaves the state volumes of many members unmounted
+for one start, with their passwords entered meanwhile.
+
+Seed 103 then keeps every promise, and its longest takeover takes 2.4 s. With a window of 2 s it does too: 44% of the takeovers wait over 5 s, the longest 34 s.
 
 ## Options that were not built
 
