@@ -65,7 +65,7 @@ All ran on an AMD EPYC with 32 cores and a load average of 60 to 250 from other 
 | Simulated procedures with odd counts, and with all counts, on those seeds | Passed |
 | `tools/sweep_disk_faults.py`: 60 trials each at 4 and 6, 20 each at 3 and 5, and the first 30 of the default mix | Passed. At an even count, a power loss also leaves a sound replica down |
 | `test_random_procedures.py`: 16 runs, of which 12 had even counts | 12 passed, 10 of them with even counts. The other four ran at idle priority, and were not repeated: twice a peer replied later than 5 s, once the first write failed, and once a backup timed out |
-| `tools/run_audit.py`, seed 1 | Passed at 3, 5 and 6. At 4, all twelve links between the replicas timed out at once under a delay of 30 ms, for 18 s; we suspect the starved router. A second run passed |
+| `tools/run_audit.py`, seed 1 | Passed at 3, 5 and 6. At 4, all twelve links between the replicas timed out at once under a delay of 30 ms, for 18 s, because of [the starved router](#outages-under-reordered-packets). A second run passed |
 | The audit, fresh seeds, while syncs took up to 3.4 s | **None passed**, so they need a quiet machine. At 4, two runs had three outages of 17 to 18 s; the last was again under reordered packets. At 4, 5 and 6, replies came up to 0.4 s late. At 3, three peers died of a SIGHUP whose sender is unknown, and a replaced session's presence was shown late |
 
 `tests/e2e/measure_recovery.py` stops all replicas, and starts all but one, for each choice of that one. The time until all serve:
@@ -103,3 +103,19 @@ connections for six, and was not separated from that. If one replica of A or B i
 The majority arithmetic is now `Quorum`, and `judge_entries` is the only comparison of two disks' entries. That refactoring left the medians and maxima of 1,500 simulated
 recoveries unchanged, but saved only 24 lines of the 9,850 in `recovery/`, `supervisor/` and `etcd/`. With even counts and etcd 3.5 they have 9,777, but 131 lines that only
 the operator's commands use moved to `replica/recovery_assessment`. The rules for disks without a network id could not become a conversion at open: they compare several replicas' disks.
+
+## Outages under reordered packets
+
+They are the audit's, not the directory's. One Python process delays every packet of that fault, about 6,000 a second. Without enough CPU time,
+its backlog turns the 30 ms into seconds. A tester ran only this fault under the audit's workload, for 12 s at a time, and sent UDP probes through the same
+process, on four shared cores at a load average of about 200:
+
+| Replicas | The router's core | Runs | Median one-way delay of the probes | Longest time without a write |
+|---|---|---|---|---|
+| 4 | Shared with the workload | 6 | 0.02 to 0.10 s | 0.7 to 1.7 s |
+| 4 | Shared with the workload | 1 | **2.0 s** | **14.0 s** |
+| 3 | Shared with the workload | 2 | 0.02 to 0.03 s | 0.2 to 2.7 s |
+| 3 | Shared with the workload | 1 | **1.5 s** | **9.9 s** |
+| 4 | Apart from the workload | 8 | 0.02 s | 0.2 to 0.4 s |
+
+The 17 to 18 s are the audit's deadline of 15 s plus its last request. Its summary now lists the router's longest stall, which excuses nothing.

@@ -2,7 +2,11 @@
 
 import json
 import math
+import signal
+import socket
+import subprocess
 import sys
+import time
 from pathlib import Path
 from typing import Any
 
@@ -184,6 +188,27 @@ def test_checker_judges_the_end_of_a_replaced_session(
     takeover = Takeover("old", "bob", 7, 10, 40, {"old": 10, "bob": 10})
     assert list_violated_rules(steps, faults=faults, takeovers=[takeover]) == (
         [f"single_session.replaced_{expected_rule}"] if expected_rule else [])
+
+
+def test_delay_device_reports_a_late_packet() -> None:
+    sender, device = socket.socketpair(type=socket.SOCK_DGRAM)
+    device.setblocking(False)
+    script = ("import delay_device, types; delay_device.forward_packets("
+              "0, 1, types.SimpleNamespace(uniform=lambda *_: print(flush=True) or 1))")
+    with sender, device, subprocess.Popen([sys.executable, "-c", script], stdin=device.fileno(),
+                                          stdout=subprocess.PIPE,
+                                          cwd=REPOSITORY / "tools/audit") as process:
+        try:
+            assert process.stdout
+            sender.send(b"packet")
+            process.stdout.readline()  # The delay of 1 s has been drawn.
+            process.send_signal(signal.SIGSTOP)
+            time.sleep(1.5)
+            process.send_signal(signal.SIGCONT)
+            assert sender.recv(100) == b"packet"
+            assert float(process.stdout.readline().split()[1]) >= 0.5
+        finally:
+            process.kill()
 
 
 @pytest.mark.skipif(not is_time_namespace_entered_at_exec(), reason="needs time namespaces")

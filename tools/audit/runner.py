@@ -136,6 +136,7 @@ class Audit:
     def run_and_check(self, duration: float, user_count: int) -> str:
         """Write record.json and verdict.json into the output directory, and return a summary."""
         with measure_stalls(self._directory / "sync-probe") as stalls, self._deployment:
+            stalls["router"] = self._deployment.router.stalls
             self._deployment.start_replicas()
             self._deployment.start_supernodes()
             injector = FaultInjector(self._deployment, self._start_user("writer"), self.verdict,

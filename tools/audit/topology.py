@@ -10,6 +10,7 @@ import time
 from collections.abc import Iterable, Iterator
 
 from audit import delay_device
+from audit.stalls import Stall
 from nat_network import add_namespace, configure_root_namespace, make_command_prefix, run_command
 
 HOST_MAC_ADDRESS = "02:00:00:00:00:02"
@@ -85,6 +86,8 @@ class Router:
         for device in ("all", DELAY_DEVICE):
             run_command(None, f"sysctl --write net.ipv4.conf.{device}.rp_filter=0")
         self.hosts: list[Host] = []
+        # Packets that `delay_packets` delayed by more than it had drawn.
+        self.stalls: list[Stall] = []
         self._table_indexes = itertools.count()
 
     def add_host(self) -> Host:
@@ -116,6 +119,8 @@ class Router:
                 assert process.poll() is None
             finally:
                 process.kill()
+            for due_time, excess_delay in map(bytes.split, process.stdout):
+                self.stalls.append((float(due_time), float(excess_delay)))
 
     @contextlib.contextmanager
     def _apply_rule(self, priority: int, rule: str, hook: str = "forward") -> Iterator[None]:
