@@ -466,8 +466,9 @@ TimePoint Attachments::search_candidates(TimePoint now) {
       entries_.add_entry({.address = *candidate, .keepalive_time = now});
     }
     candidate_attempt_time_ =
-        now + candidate_backoff.draw_delay(
-                  context_.random, candidate_attempt_count_ / SupernodeCache::candidates_max, 0.5);
+        now +
+        candidate_backoff.draw_delay(
+            context_.random, candidate_attempt_count_ / int{SupernodeCache::candidates_max}, 0.5);
     candidate_attempt_count_ += candidate_attempt_count_ < UINT8_MAX ? 1 : 0;
   }
   return candidate_attempt_time_;
