@@ -82,7 +82,13 @@ void WitnessState::forget_excess_memberships() {
     };
     while (std::cmp_greater(std::ranges::count_if(memberships_, matches),
                             selects_active ? active_memberships_max : ended_memberships_max)) {
-      forget_membership(std::ranges::find_if(memberships_, matches)->first);
+      // Successors that the directory has abandoned never get a lease, and go first.
+      const auto newest = std::prev(memberships_.end());
+      const auto unleased = std::find_if(memberships_.begin(), newest, [&](const auto& entry) {
+        return selects_active && matches(entry) && !entry.second.lease.get_expiry();
+      });
+      forget_membership(
+          (unleased != newest ? unleased : std::ranges::find_if(memberships_, matches))->first);
     }
   }
 }

@@ -48,6 +48,23 @@ Epoch find_presence_epoch(const ReplicatedState& state, const SessionRow& row) {
                  : Epoch{};
 }
 
+/// Returns why a committed sign-in does not own `row`. A password sign-in needs `date`.
+std::optional<Failure> find_ownership_failure(const ReplicatedState& state,
+                                              const PendingSignIn& sign_in, const SessionRow* row,
+                                              const std::optional<LogDate>& date) {
+  const bool is_current = row != nullptr && row->session_id == sign_in.session.id;
+  if (sign_in.new_device_id && (!is_current || sign_in.clock_era != date->era)) {
+    return Failure{ErrorCode::challenge_expired};
+  }
+  if (is_current) {
+    return std::nullopt;
+  }
+  // The owner's resume is refused only if its counter, or a higher one, has been used.
+  return row != nullptr && row->owner_id == sign_in.owner_id
+             ? Failure{ErrorCode::stale_state}
+             : state.get_ownership_error(row != nullptr ? *row : SessionRow{});
+}
+
 }  // namespace
 
 SignInCommand SignInService::prepare_resume(const CredentialId& device,
@@ -328,18 +345,8 @@ std::vector<SignInService::GrantedSignIn> SignInService::select_granted(
       continue;  // The era of the login's date may have ended. The client retransmits.
     }
     const SessionRow* row = context_.state.get_sessions().find_row(sign_in.session.user);
-    const bool is_current = row != nullptr && row->session_id == sign_in.session.id;
-    if (sign_in.new_device_id && (!is_current || sign_in.clock_era != date->era)) {
-      context_.sender.send_failure(sign_in.requester, {ErrorCode::challenge_expired});
-      continue;
-    }
-    if (!is_current) {
-      // The owner's resume is refused only if its counter, or a higher one, has been used.
-      context_.sender.send_failure(
-          sign_in.requester,
-          row != nullptr && row->owner_id == sign_in.owner_id
-              ? Failure{ErrorCode::stale_state}
-              : context_.state.get_ownership_error(row != nullptr ? *row : SessionRow{}));
+    if (const auto failure = find_ownership_failure(context_.state, sign_in, row, date)) {
+      context_.sender.send_failure(sign_in.requester, *failure);
       continue;
     }
     sign_in.commit_time = sign_in.commit_time.value_or(now);

@@ -136,7 +136,7 @@ TEST_F(GatheringTest, WaitsForAFirstAttachment) {
   callee.attachments.clear();
   std::optional<Result<overlay::WitnessPermit>> result;
   callee.client->request_permit(network.now, callee.session, callee.session, 0,
-                                [&](TimePoint /*now*/, auto permit) { result = permit; });
+                                [&](TimePoint /*now*/, const auto& permit) { result = permit; });
   network.run_for(2s);
   callee.attachments = attachments;
   callee.client->handle_change(network.now, overlay::Change::attachments_changed);
