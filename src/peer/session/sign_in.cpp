@@ -462,6 +462,12 @@ void SignIn::handle_answer(TimePoint now, const DirectoryAnswer& answer) {
     resume_with_next_token(now);
   } else if (answer.failure->code == ErrorCode::challenge_expired && progress_->challenge) {
     renew_challenge(now);
+  } else if (answer.failure->code == ErrorCode::unavailable &&
+             answer.failure->retry_after > Duration{}) {
+    // A timeout has no retry_after, and a replica sends this code only while it waits for a fence.
+    fail_attempt(now, *answer.failure,
+                 "the directory is waiting until its witnesses can no longer permit rings for an "
+                 "earlier session");
   } else {
     fail_attempt(now, *answer.failure);
   }
@@ -629,7 +635,11 @@ void SignIn::fail_attempt(TimePoint now, const directory::Failure& failure,
     progress_->unanswered_attempt_count = 0;
   }
   progress_->timer = now + retry_after;
-  report_retry(now, make_directory_error(failure.code, retry_after).value());
+  Error error = make_directory_error(failure.code, retry_after).value();
+  if (!message.empty()) {
+    error.message = message;
+  }
+  report_retry(now, error);
 }
 
 void SignIn::report_retry(TimePoint now, const Error& error) {

@@ -1,5 +1,6 @@
 #include <ranges>
 
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "protocol/directory/takeover_notice.hpp"
@@ -76,6 +77,18 @@ TEST_F(FenceTest, KnownAbsenceSparesTheOldSession) {
   EXPECT_TRUE(can_ring(*old_device));
   EXPECT_EQ(get_status().fence_count, 0U);
   add_signed_in_device("bob");
+}
+
+TEST_F(FenceTest, RefusalNamesTheWitnessesOnlyIfTheDirectoryAnswers) {
+  stop_members(absent_count_max + 1);
+  network.run_for(10s);
+  SessionDevice& device = start_takeover();
+  ASSERT_FALSE(device.wait_until_signed_in(30s));
+  EXPECT_THAT(device.events.back().error.message, testing::HasSubstr("witnesses"));
+
+  network.filter = [](const Packet& /*packet*/) { return false; };
+  network.run_for(30s);
+  EXPECT_THAT(device.events.back().error.message, testing::HasSubstr("did not answer"));
 }
 
 TEST_F(FenceTest, GrantWaitsUntilTheWitnessesPermitsHaveExpired) {
