@@ -118,6 +118,11 @@ Result<overlay::ListChangeResult> convert_list_change(CommandKind kind, UserId t
                   is_block ? blocked_users_max : contacts_max));
 }
 
+bool is_background_request(const proto::SessionRequest& request) {
+  return request.has_report_role() || request.has_get_access() || request.has_validate_session() ||
+         request.get_page().offset() > 0;
+}
+
 }  // namespace
 
 directory::RequestKey Session::get_request_key() const {
@@ -170,8 +175,7 @@ void Session::send_request(TimePoint now, proto::SessionRequest request, TimePoi
   } else if (request.has_store_presence() || request.has_sign_out()) {
     request.set_chosen_presence(to_underlying(active_->unstored_presence));
     request.set_sequence(++active_->presence_sequence);
-  } else if (request.has_report_role() || request.has_get_access() ||
-             request.has_validate_session() || request.get_page().offset() > 0) {
+  } else if (is_background_request(request)) {
     options.schedule = background_schedule;
   }
   options.schedule = paths.schedule.empty() ? options.schedule : paths.schedule;
@@ -180,16 +184,15 @@ void Session::send_request(TimePoint now, proto::SessionRequest request, TimePoi
   RequestKind kind = is_write ? RequestKind::write : RequestKind::read;
   if (request.has_sign_out()) {
     kind = RequestKind::sign_out;
-    if (active_->unstored_presence == Presence::invisible) {
-      callback = [this, options, user_name = active_->info.user_name,
-                  callback = std::move(callback)](TimePoint time,
-                                                  const Result<proto::Response>& result) {
-        if (!result && result.error().code == ErrorCode::unavailable) {
-          repeat_sign_out(time, options, user_name);
-        }
-        callback(time, result);
-      };
-    }
+  }
+  if (request.has_sign_out() && active_->unstored_presence == Presence::invisible) {
+    callback = [this, options, user_name = active_->info.user_name, callback = std::move(callback)](
+                   TimePoint time, const Result<proto::Response>& result) {
+      if (!result && result.error().code == ErrorCode::unavailable) {
+        repeat_sign_out(time, options, user_name);
+      }
+      callback(time, result);
+    };
   }
   client_.send_request(
       now, std::move(options),
