@@ -44,7 +44,7 @@ struct DeviceRecord {
   /// The account's ownership generation was at least this after the login; 0 in a record of an
   /// older format.
   std::uint32_t login_generation = 0;
-  /// Of the state directory that logged in, of which this one may be a copy.
+  /// Of the state directory that got the latest grant, of which this one may be a copy.
   std::uint64_t installation_id = 0;
   /// Absent in a copy of a state directory, and in a record of an older format.
   std::optional<StoredCertificate> certificate;

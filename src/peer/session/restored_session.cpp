@@ -175,8 +175,13 @@ bool Session::is_replacement_due() const {
 }
 
 bool Session::is_replacement_open(bool needs_directory) const {
+  // The previous process may have stopped between a password change and its replacement.
+  const DeviceRecord& record = device_store_.get_record();
+  const bool expects_replacement =
+      has_grant() || (record.certificate &&
+                      (record.certificate->needs_replacement || record.next_token_nonce != 0));
   return is_replacement_due() ||
-         (has_grant() &&
+         (expects_replacement &&
           (needs_directory ? sign_in_.is_resume_unsettled() : sign_in_.is_resume_attempt_open()));
 }
 

@@ -137,8 +137,12 @@ void Session::end_session(TimePoint now, Change change) {
     context_.links.set_ticket(nullptr);
   }
   plan_renewal(now);
-  queue_.discard_requests(
-      now, change == Change::superseded ? ErrorCode::superseded : ErrorCode::not_signed_in);
+  const ErrorCode cause =
+      change == Change::superseded ? ErrorCode::superseded : ErrorCode::not_signed_in;
+  // The resume may still be granted, so a command that has waited for it gets no final error.
+  const bool awaits_grant = change == Change::superseded && sign_in_.is_resuming() && ended &&
+                            ended->info.confirmation != overlay::Confirmation::directory;
+  queue_.discard_requests(now, awaits_grant ? ErrorCode::unavailable : cause);
   context_.broadcast.handle_change(now, change);
   if (change == Change::superseded) {
     context_.links.set_ticket(nullptr);
@@ -236,6 +240,9 @@ void Session::start_granted_session(TimePoint now, const directory::SignInGrant&
   // A repeated sign-in can be granted the same session, whose numbers must not start again.
   const std::uint32_t presence_sequence = active_ ? active_->presence_sequence : 0;
   if (active_ && active_->info.user_name == get_user_name()) {
+    if (!has_grant()) {
+      queue_.discard_requests(now, ErrorCode::unavailable);
+    }
     replace_session(now);
   } else if (active_) {
     revoke_session(now, [](TimePoint /*now*/, const auto& /*result*/) {});
@@ -252,6 +259,13 @@ void Session::start_granted_session(TimePoint now, const directory::SignInGrant&
 }
 
 void Session::handle_grant(TimePoint now, const directory::SignInGrant& grant) {
+  // From its first grant on, a copied or moved state directory is an installation of its own.
+  DeviceRecord record = device_store_.get_record();
+  const std::uint64_t installation_id =
+      device_store_.load_installation_id(hash_integers(record.device.id));
+  if (std::exchange(record.installation_id, installation_id) != installation_id) {
+    device_store_.queue_record(record);
+  }
   if (!has_grant() && is_active({grant.certificate.claims.user, grant.epoch}) &&
       active_->info.ticket.certificate.claims == grant.certificate.claims) {
     continue_restored_session(now, grant);
@@ -419,6 +433,16 @@ void Session::handle_timeout(TimePoint now) {
   if (device_store_.get_repeat_time() <= now) {
     device_store_.repeat_write(now);
   }
+}
+
+bool Session::is_ready_to_exit() const {
+  const auto& stored = device_store_.get_record().certificate;
+  if (is_replacement_due() ||
+      (stored && stored->needs_replacement && sign_in_.is_resume_attempt_open())) {
+    return false;
+  }
+  return !has_grant() || active_->unstored_presence != Presence::invisible ||
+         active_->presence_failure_count > 0;
 }
 
 TimePoint Session::poll_timeout() const {

@@ -87,11 +87,9 @@ class Session final : public overlay::Component,
                              std::optional<Address> supernode) override;
   void handle_timeout(TimePoint now) override;
   TimePoint poll_timeout() const override;
-  /// Waits for one attempt to store `invisible`, or the user's next device would be visible.
-  bool is_ready_to_exit() const override {
-    return !has_grant() || active_->unstored_presence != Presence::invisible ||
-           active_->presence_failure_count > 0;
-  }
+  /// Waits for one attempt to store `invisible`, or the user's next device would be visible, and
+  /// for one attempt of a replacement, or the certificate of a copy would stay valid.
+  bool is_ready_to_exit() const override;
 
   const overlay::SessionInfo* get_session() const override {
     return active_ ? &active_->info : nullptr;

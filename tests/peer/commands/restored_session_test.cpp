@@ -211,6 +211,66 @@ TEST_F(RestoredSessionTest, ReplacementAfterAPasswordChangeWaitsForTheEndOfTheCa
   EXPECT_EQ(get_login_epoch(ann->get_status().epoch), 2);
 }
 
+TEST_F(RestoredSessionTest, CommandsAtTheStartWaitForTheReplacementAfterAPasswordChange) {
+  std::string current_password = password;
+  // The first process stops before the reply to its change, the others during their replacement.
+  for (const Duration run_time : {0ms, 0ms, 500ms}) {
+    const bool loses_reply = current_password == password;
+    const std::string old_password = std::exchange(current_password, current_password + "!");
+    const auto drop_answers = [&](const Packet& packet) {
+      return packet.destination.address != ann->host.address;
+    };
+    if (loses_reply) {
+      network.filter = drop_answers;
+      ann->submit_command(make_password_change(old_password, current_password));
+      network.run_for(500ms);
+    } else {
+      ASSERT_EQ(get_outcome(ann->run_command(make_password_change(old_password, current_password))),
+                ok);
+      network.filter = drop_answers;
+      network.run_for(run_time);
+    }
+    network.filter = nullptr;
+    restart_peer(*ann);
+    EXPECT_EQ(run_together(*ann, {{list_contacts}, make_update("Ann"), {call, "bob"}}),
+              (Outcomes{ok, ok, ok}));
+    network.run_for(reply_deadline);
+    EXPECT_EQ(ann->count_events(EventKind::call_ended), 0);
+    restart_peer(*ann);
+    network.run_for(30s);
+  }
+}
+
+TEST_F(RestoredSessionTest, ExpectedFailureCallThatRingsDuringAReplacementContinues) {
+  network.filter = [](Packet& packet) {
+    if (directory::has_type(packet.datagram, directory::DatagramType::resume_request)) {
+      packet.extra_delay = 1s;
+    }
+    return !is_tunnelled(packet);
+  };
+  ann->run_command(make_password_change(password, "new password"));
+  bob->run_command({call, "ann"});
+  network.run_for(2 * reply_deadline);
+  EXPECT_EQ(ann->count_events(EventKind::call_ended), 0);
+}
+
+TEST_F(RestoredSessionTest, UnexpectedReplacementGivesWaitingCommandsNoFinalError) {
+  const auto backup = cluster.create_backup();
+  ASSERT_EQ(get_outcome(ann->run_command(make_update("Ann"))), ok);
+  // The restore loses the replacement of the copy, and so the login epoch of its certificate.
+  ann->kill_process();
+  WholePeer& copy = start_copy(ann->records);
+  ASSERT_TRUE(wait_until_signed_in(copy));
+  network.run_for(10s);
+  copy.kill_process();
+  cluster.restore_backup(backup);
+  network.run_for(40s);
+  copy.start_process();
+  EXPECT_THAT(run_together(copy, {make_update("Ann"), {list_contacts}}),
+              testing::Each(testing::AnyOf(ok, ErrorCode::unavailable)));
+  EXPECT_TRUE(wait_until_signed_in(copy));
+}
+
 TEST_F(RestoredSessionTest, RefusalOfTheTokenFromBeforeAPasswordChangeIsNotFinal) {
   // The power fails after the directory has applied the change, and before its reply.
   network.filter = [&](const Packet& packet) {
@@ -254,6 +314,27 @@ TEST_F(RestoredSessionTest, LoginOfACopyAtAnotherLocationSupersedesItsOriginal) 
   ann->start_process();
   network.run_for(reply_deadline);
   EXPECT_THAT(list_final_refusals(*ann), testing::ElementsAre(ErrorCode::superseded));
+}
+
+TEST_F(RestoredSessionTest, ResumedCopyTellsItsOwnLaterLoginFromThatOfItsOriginal) {
+  ann->kill_process();
+  WholePeer& copy = start_copy(ann->records);
+  ASSERT_TRUE(wait_until_signed_in(copy));
+  network.run_for(1s);
+  const auto records = copy.records;
+  for (WholePeer* device : {&copy, ann}) {
+    restart_peer(*device);
+    ASSERT_EQ(get_outcome(device->run_command(make_sign_in("ann"))), ok);
+    device->kill_process();
+    copy.records = records;
+    copy.events.clear();
+    copy.start_process();
+    network.run_for(reply_deadline);
+    EXPECT_THAT(
+        list_final_refusals(copy),
+        testing::ElementsAre(device == &copy ? ErrorCode::not_signed_in : ErrorCode::superseded));
+    copy.kill_process();
+  }
 }
 
 TEST_F(RestoredSessionTest, DeviceOutranksALoginThatARestoreHasLost) {
