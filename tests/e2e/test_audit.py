@@ -145,6 +145,8 @@ def test_restored_session_may_ring_and_answer_until_another_login(
      [("new", make_request(11, "sign_in", {}, "unavailable", retry_after_ms=0))]),
     ("sign_in_deadline.automatic_retry",
      [("old", make_event(11, "sign_in_refused", error="unavailable", retry_after_ms=1))]),
+    (None, [("old", make_request(10.5, "sign_out", {}, delay=1)),
+            ("old", make_event(11, "sign_in_refused", error="unavailable", retry_after_ms=1))]),
     ("interface.fields", [("old", make_event(11, "call_ended"))]),
 ])
 def test_checker_names_the_violated_rule(expected_rule: str | None, steps: list[Step]) -> None:

@@ -47,6 +47,9 @@ def check_refusals(process: Process, verdict: Verdict) -> None:
     # A command that overtakes the retry has a deadline of its own.
     end_times = [event.time for event in outcomes] + [
         request.send_time for request in process.list_requests("sign_in", "sign_out")]
+    # A sign-out that was queued behind the refused attempt cancels the retry.
+    end_times += [request.reply_time for request in process.list_requests("sign_out")
+                  if request.outcome == "ok"]
     for event in events:
         if event.fields["error"] in RETRIED_ERRORS:
             next_time = min((time for time in end_times if time > event.time), default=math.inf)
