@@ -100,6 +100,12 @@ struct Peer::Components final : overlay::Listener,
   void cancel_dial(TimePoint now) override { calls.cancel_dial(now); }
 
   void handle_reply(CommandId id, const Reply& reply) override {
+    if (open_deletion && open_deletion->id == id) {
+      if (!reply.error) {
+        presence.erase_chosen_presence(open_deletion->start_time);
+      }
+      open_deletion.reset();
+    }
     commands.handle_reply(id);
     ForwardingObserver::handle_reply(id, reply);
   }
@@ -212,6 +218,12 @@ struct Peer::Components final : overlay::Listener,
   std::unique_ptr<supernode::Supernode> supernode;
   TelemetryReporter telemetry;
   CommandQueue commands;
+  struct OpenDeletion {
+    CommandId id;
+    TimePoint start_time;
+  };
+  /// A delete_account runs alone.
+  std::optional<OpenDeletion> open_deletion;
 };
 
 Peer::Peer(const overlay::PeerConfig& config, const overlay::Environment& environment)
@@ -240,9 +252,12 @@ void Peer::Components::start_command(TimePoint now, CommandId id, Command comman
     case sign_out:
     case change_password:
     case reset_password:
-    case delete_account:
     case update_profile:
     case get_profile:
+      session.handle_command(now, id, command);
+      break;
+    case delete_account:
+      open_deletion = {id, now};
       session.handle_command(now, id, command);
       break;
     case list_contacts:

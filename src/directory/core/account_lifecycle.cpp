@@ -229,7 +229,11 @@ std::uint32_t AccountLifecycle::delete_account(UserId user, const Account& accou
   record.attributes.set_deleting_session_id(session_id);
   *record.attributes.mutable_tokens() = account.attributes.tokens();
   accounts_.record_deletion(user);
-  return revoke_access(user, record, unix_time);
+  const std::uint32_t login_epoch = revoke_access(user, record, unix_time);
+  // A device's chosen presence of an earlier epoch does not apply to the name's next account.
+  record.attributes.set_presence_epoch(login_epoch);
+  accounts_.put_account(user, record);
+  return login_epoch;
 }
 
 }  // namespace cedarline::directory

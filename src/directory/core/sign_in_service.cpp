@@ -38,10 +38,10 @@ bool is_replacement(const ReplicatedState& state, const SignInCommand& resume) {
 }
 
 Epoch find_presence_epoch(const ReplicatedState& state, const SessionRow& row) {
-  if (row.chosen_presence == 0) {
+  const auto lock = state.lock_for_reading();
+  if (row.chosen_presence == 0 && !state.get_accounts().was_deleted(row.user)) {
     return {};
   }
-  const auto lock = state.lock_for_reading();
   const auto account = state.get_accounts().find_account(row.user);
   return account ? make_epoch(account->attributes.presence_epoch(),
                               account->attributes.presence_process_counter())

@@ -8,8 +8,6 @@
 namespace cedarline::presence {
 namespace {
 
-using Choice = pb::StoredPresence::Choice;
-
 constexpr std::uint32_t format_version = 1;
 constexpr std::uint8_t damaged_record = 0;
 /// Past it, the oldest visible choice is dropped, or else the oldest.
@@ -59,28 +57,34 @@ Presence find_choice(ByteView record, UserId user) {
   return choices.has_lost_choice ? Presence::invisible : Presence::online;
 }
 
-Bytes add_choice(ByteView record, UserId user, Presence presence, Epoch epoch) {
+/// `offline` erases the choice of `user`.
+Bytes replace_choice(ByteView record, UserId user, Presence presence, Epoch epoch) {
   auto [entries, has_lost_choice] = parse_choices(record);
   std::erase_if(entries, [&](const auto& entry) { return entry.user == user; });
-  while (entries.size() >= choices_max) {
+  while (presence != Presence::offline && entries.size() >= choices_max) {
     const auto visible = std::ranges::find_if(
         entries, [](const auto& entry) { return entry.presence != Presence::invisible; });
     has_lost_choice = has_lost_choice || visible == entries.end();
     entries.erase(visible == entries.end() ? entries.begin() : visible);
   }
-  pb::StoredPresence stored;
-  stored.set_format_version(format_version);
-  stored.set_owner(to_underlying(user));
-  stored.set_presence(to_underlying(presence));
-  stored.set_login_epoch(get_login_epoch(epoch));
-  stored.set_process_counter(get_process_counter(epoch));
-  stored.set_has_lost_choice(has_lost_choice);
-  for (const auto& entry : entries) {
-    Choice& choice = *stored.add_earlier_choices();
+  if (presence != Presence::offline) {
+    entries.push_back({user, presence, epoch});
+  } else if (entries.empty()) {
+    return has_lost_choice ? Bytes{damaged_record} : Bytes{};
+  }
+  const auto encode_choice = [](const Entry& entry, auto& choice) {
     choice.set_owner(to_underlying(entry.user));
     choice.set_presence(to_underlying(entry.presence));
     choice.set_login_epoch(get_login_epoch(entry.epoch));
     choice.set_process_counter(get_process_counter(entry.epoch));
+  };
+  pb::StoredPresence stored;
+  stored.set_format_version(format_version);
+  stored.set_has_lost_choice(has_lost_choice);
+  encode_choice(entries.back(), stored);
+  entries.pop_back();
+  for (const Entry& entry : entries) {
+    encode_choice(entry, *stored.add_earlier_choices());
   }
   return wire::serialize_message(stored);
 }
@@ -118,6 +122,15 @@ void ChosenPresence::set_initial_presence(TimePoint now, Presence presence) {
   flush_commands(now);
 }
 
+void ChosenPresence::erase_choice(TimePoint store_time) {
+  initial_presence_.reset();
+  // The value that the write will yield, so that it reports no change without a session.
+  presence_ = find_choice(replace_choice(record_, user_, Presence::offline, epoch_), user_);
+  WaitingCommands& waiting = waiting_.get_mutable();
+  waiting.store_time = store_time;
+  waiting.choices[user_] = {Presence::offline, epoch_};
+}
+
 void ChosenPresence::set_presence(TimePoint now, CommandId id, Presence presence) {
   WaitingCommands& waiting = waiting_.get_mutable();
   waiting.store_time = now;
@@ -135,11 +148,11 @@ void ChosenPresence::flush_commands(TimePoint now) {
   waiting_.reset();
   Bytes record = record_;
   for (const auto& [user, choice] : commands.choices) {
-    record = add_choice(record, user, choice.first, choice.second);
+    record = replace_choice(record, user, choice.first, choice.second);
   }
   is_writing_ = true;
   context_.state_store.commit_record(
-      now, overlay::StateKey::presence, record, commands.deadline,
+      now, overlay::StateKey::presence, record, std::min(commands.deadline, now + reply_deadline),
       [this, record, ids = commands.ids, session_count = session_count_](TimePoint time,
                                                                          const Result<>& result) {
         is_writing_ = false;

@@ -30,6 +30,8 @@ class ChosenPresence {
   void set_initial_presence(TimePoint now, Presence presence);
   Presence get_presence() const { return presence_; }
   void set_presence(TimePoint now, CommandId id, Presence presence);
+  /// Erases the choice of the latest session's user, by a write at `store_time`.
+  void erase_choice(TimePoint store_time);
 
   /// Starts a write for the waiting commands, unless one is open.
   void flush_commands(TimePoint now);
@@ -41,7 +43,7 @@ class ChosenPresence {
     TimePoint store_time = no_deadline;
     TimePoint deadline = no_deadline;
     std::vector<CommandId> ids;
-    /// The last choice of each user among them.
+    /// The last choice of each user among them. `offline` erases the stored one.
     std::map<UserId, std::pair<Presence, Epoch>> choices;
   };
 

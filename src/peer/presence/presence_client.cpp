@@ -74,7 +74,7 @@ void PresenceClient::choose_session_presence(TimePoint now, const overlay::Sessi
   // The later choice wins. An `invisible` of unknown age wins too, because that error reveals
   // nothing.
   const bool is_device_choice_kept =
-      !has_account_choice || (device_epoch && *device_epoch >= session.presence_epoch) ||
+      (device_epoch && *device_epoch >= session.presence_epoch) ||
       (device_presence == Presence::invisible && device_epoch.value_or(Epoch{}) == Epoch{});
   const std::optional<Presence> command_presence =
       session.is_resumed ? std::nullopt : std::exchange(initial_presence_, std::nullopt);

@@ -26,6 +26,9 @@ class PresenceClient final : public overlay::Component,
   /// Takes the choice of a sign_in command, which applies if that login succeeds.
   void set_initial_presence(std::optional<Presence> presence) { initial_presence_ = presence; }
 
+  /// See ChosenPresence::erase_choice.
+  void erase_chosen_presence(TimePoint store_time) { chosen_presence_.erase_choice(store_time); }
+
   /// Returns the presence that the user has chosen, or `offline` without a session.
   Presence get_presence() const;
 

@@ -99,10 +99,21 @@ Result<> AccountCommands::delete_account(TimePoint now, CommandId id, const Comm
         [this, pending](TimePoint now, const Result<proto::Response>& result) {
           if (result) {
             report_revocation(now, pending.user_name, Epoch{result->epoch()});
+            erase_cached_lists(now, pending);
+          } else {
+            send_reply(pending.id, result);
           }
-          send_reply(pending.id, result);
         });
   });
+}
+
+// The deletion stands at the directory, so a disk that fails or hangs only delays the reply.
+void AccountCommands::erase_cached_lists(TimePoint now, const PendingCommand& command) const {
+  context_.state_store.commit_record(
+      now, overlay::StateKey::contacts, {}, command.deadline + overlay::storage_grace,
+      [&observer = context_.observer, id = command.id](TimePoint /*now*/, const Result<>&) {
+        observer.handle_reply(id, {});
+      });
 }
 
 // The account may not have migrated to the network's salt, so the profile is read first.

@@ -40,6 +40,8 @@ class AccountCommands {
                        const directory::AdmissionToken& admission_token);
   /// Completes the RequestQueue's task.
   void send_deletion(TimePoint now, const PendingCommand& command, const std::string& password);
+  /// Erases the device's copy of the deleted lists, and then acknowledges `command`.
+  void erase_cached_lists(TimePoint now, const PendingCommand& command) const;
   /// Ends this device's session if `epoch` of that user has replaced it.
   void report_revocation(TimePoint now, const std::string& user_name, Epoch epoch) const;
   void send_reply(CommandId id, const Result<directory::proto::Response>& result) const;

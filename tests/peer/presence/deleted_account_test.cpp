@@ -14,6 +14,10 @@ struct DeletedAccountTest : WholePeerTest {
     EXPECT_FALSE(bob->run_command({create_account, "bob", password}).error);
   }
 
+  static bool has_record(PeerDevice& device, overlay::StateKey key) {
+    return !device.records[key].value_or(Bytes{}).empty();
+  }
+
   static bool has_seen_presence(const PeerDevice& watcher) {
     return std::ranges::any_of(watcher.events, [](const Event& event) {
       return event.kind == EventKind::presence_changed && event.presence != offline &&
@@ -35,6 +39,50 @@ TEST_F(DeletedAccountTest, OtherContactsKeepSeeingThePresenceAndTheNameCanBeAdde
   ASSERT_FALSE(ann->run_command({add_contact, "bob"}).error);
   network.run_for(15s);
   EXPECT_EQ(get_shown_presence(stranger), busy);
+}
+
+TEST_F(DeletedAccountTest, DeletingDeviceErasesTheListsAndTheChosenPresence) {
+  choose_presence(busy);
+  EXPECT_TRUE(ann->run_command({.kind = delete_account, .password = "wrong"}).error);
+  EXPECT_TRUE(has_record(*ann, overlay::StateKey::contacts));
+  EXPECT_TRUE(has_record(*ann, overlay::StateKey::presence));
+
+  ASSERT_FALSE(ann->run_command({.kind = delete_account, .password = password}).error);
+  for (const Duration delay : {1ms, 60000ms}) {
+    network.run_for(delay);
+    EXPECT_FALSE(has_record(*ann, overlay::StateKey::contacts));
+    EXPECT_FALSE(has_record(*ann, overlay::StateKey::presence));
+  }
+}
+
+TEST_F(DeletedAccountTest, DeletingDeviceKeepsAnotherUsersChosenPresence) {
+  choose_presence(invisible);
+  ASSERT_FALSE(ann->run_command(make_sign_in("bob")).error);
+  const auto record = ann->records[overlay::StateKey::presence];
+  choose_presence(busy);
+  ASSERT_FALSE(ann->run_command({.kind = delete_account, .password = password}).error);
+  network.run_for(1ms);
+  EXPECT_EQ(ann->records[overlay::StateKey::presence], record);
+}
+
+TEST_F(DeletedAccountTest, NextAccountDoesNotInheritTheChosenPresenceFromADevice) {
+  choose_presence(busy);
+  AdminDevice admin(cluster);
+  ASSERT_TRUE(admin.run_operation(&AdminDevice::Operation::mutable_delete_account, "ann"));
+  network.run_for(5s);
+  ASSERT_FALSE(ann->run_command({create_account, "ann", password}).error);
+  ASSERT_FALSE(ann->run_command(make_sign_in("ann")).error);
+  EXPECT_EQ(ann->get_status().presence, online);
+
+  // A choice of the new account holds although only the device has it.
+  start_outage();
+  choose_presence(invisible);
+  ann->host.node = nullptr;
+  network.filter = nullptr;
+  PeerDevice& restarted =
+      peers.emplace_back(cluster, Address{0x0d000001, 5000}, SupernodeMode::never, ann->records);
+  ASSERT_FALSE(restarted.run_command(make_sign_in("ann")).error);
+  EXPECT_EQ(restarted.get_status().presence, invisible);
 }
 
 // Ann's device has not read its list since, so that still has the name.
