@@ -6,8 +6,8 @@ namespace {
 /// Coalesces the writes that no command waits for.
 constexpr Duration store_delay = 1s;
 constexpr Duration failed_store_delay = 30s;
-/// After it, a block is sent although it is not stored.
-constexpr Duration block_store_timeout = 1s;
+/// After it, a revocation is sent although it is not stored.
+constexpr Duration revocation_store_timeout = 1s;
 
 }  // namespace
 
@@ -22,23 +22,23 @@ void ContactCache::reply_once_stored(TimePoint now, CommandId id, TimePoint comm
   schedule_immediate_store(now);
 }
 
-void ContactCache::open_block(TimePoint now, UserId user,
-                              std::function<void(TimePoint now)> release) {
-  open_blocks_.get_mutable().push_back(user);
+void ContactCache::open_revocation(TimePoint now, CommandKind kind, UserId user,
+                                   std::function<void(TimePoint now)> release) {
+  open_revocations_.get_mutable().select_users(kind).push_back(user);
   waiting_.get_mutable().release = std::move(release);
   schedule_immediate_store(now);
 }
 
-void ContactCache::close_block(TimePoint now, UserId user) {
-  std::vector<UserId>& users = open_blocks_.get_mutable();
+void ContactCache::close_revocation(TimePoint now, CommandKind kind, UserId user) {
+  std::vector<UserId>& users = open_revocations_.get_mutable().select_users(kind);
   users.erase(std::ranges::find(users, user));
-  open_blocks_.reset_if_empty();
+  open_revocations_.reset_if_empty();
   schedule_store(now);
 }
 
 void ContactCache::set_blocks_outdated(TimePoint now, bool is_outdated) {
   are_blocks_outdated_ = is_outdated;
-  if (is_outdated || !open_blocks_->empty()) {
+  if (is_outdated || !open_revocations_->empty()) {
     schedule_immediate_store(now);
   }
 }
@@ -49,10 +49,14 @@ std::shared_ptr<const ContactTable> ContactCache::build_stored_table() const {
     return std::make_shared<const ContactTable>(
         table.copy_with_blocked_users(table.get_header(), {}));
   }
-  return open_blocks_->empty()
+  return open_revocations_->empty()
              ? book_.get_table()
              : std::make_shared<const ContactTable>(
-                   table.copy_with_unconfirmed_changes(CommandKind::block_user, *open_blocks_));
+                   table
+                       .copy_with_unconfirmed_changes(CommandKind::block_user,
+                                                      open_revocations_->blocks)
+                       .copy_with_unconfirmed_changes(CommandKind::remove_contact,
+                                                      open_revocations_->removals));
 }
 
 void ContactCache::flush_changes(TimePoint now) {
@@ -61,8 +65,8 @@ void ContactCache::flush_changes(TimePoint now) {
   }
   WaitingCommands commands = *waiting_;
   waiting_.reset();
-  commands.deadline =
-      std::min(commands.deadline, now + (commands.release ? block_store_timeout : reply_deadline));
+  commands.deadline = std::min(
+      commands.deadline, now + (commands.release ? revocation_store_timeout : reply_deadline));
   if (!book_.has_list()) {
     handle_failure(now, commands);  // A stored copy may exist that could not be read.
     if (commands.release) {

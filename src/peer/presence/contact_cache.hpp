@@ -5,8 +5,8 @@
 namespace cedarline::presence {
 
 /// Writes the contact book to the state directory. The stored copy holds every change that has been
-/// acknowledged to the user, or is erased. It holds a block from before that is sent, because a
-/// restarted device may have to ring without the directory.
+/// acknowledged to the user, or is erased. It holds a revocation (a block or a removal) from before
+/// that is sent, because a restarted device may have to ring and publish without the directory.
 class ContactCache {
  public:
   ContactCache(overlay::Context& context, const ContactBook& book)
@@ -19,12 +19,15 @@ class ContactCache {
   /// Acknowledges the command `id`, whose change the book holds, once the book is durable. The
   /// change stands at the directory, so a disk that fails or hangs only delays the reply.
   void reply_once_stored(TimePoint now, CommandId id, TimePoint command_deadline);
-  /// Stores the block of `user` as unconfirmed, and then calls `release`: within a second, even if
-  /// the disk fails. The last `release` of one write stands for the earlier ones.
-  void open_block(TimePoint now, UserId user, std::function<void(TimePoint now)> release);
-  /// Call once for each open_block, when its outcome is known or its command has failed.
-  void close_block(TimePoint now, UserId user);
-  bool is_block_open(UserId user) const { return std::ranges::count(*open_blocks_, user) > 0; }
+  /// Stores the revocation of `user` as unconfirmed, and then calls `release`: within a second,
+  /// even if the disk fails. The last `release` of one write stands for the earlier ones.
+  void open_revocation(TimePoint now, CommandKind kind, UserId user,
+                       std::function<void(TimePoint now)> release);
+  /// Call once for each open_revocation, when its outcome is known or its command has failed.
+  void close_revocation(TimePoint now, CommandKind kind, UserId user);
+  bool is_block_open(UserId user) const {
+    return std::ranges::count(open_revocations_->blocks, user) > 0;
+  }
   /// While the directory has shown the lists to be outdated, they are stored without the blocks.
   void set_blocks_outdated(TimePoint now, bool is_outdated);
   /// Starts the write that is scheduled, if there is one.
@@ -39,6 +42,16 @@ class ContactCache {
     std::function<void(TimePoint now)> release;
   };
 
+  struct OpenRevocations {
+    std::vector<UserId> blocks;
+    std::vector<UserId> removals;
+
+    std::vector<UserId>& select_users(CommandKind kind) {
+      return kind == CommandKind::block_user ? blocks : removals;
+    }
+    bool empty() const { return blocks.empty() && removals.empty(); }
+  };
+
   std::shared_ptr<const ContactTable> build_stored_table() const;
 
   void handle_failure(TimePoint now, const WaitingCommands& commands);
@@ -47,7 +60,7 @@ class ContactCache {
   overlay::Context& context_;
   const ContactBook& book_;
   Lazy<WaitingCommands> waiting_;
-  Lazy<std::vector<UserId>> open_blocks_;
+  Lazy<OpenRevocations> open_revocations_;
   TimePoint store_time_ = no_deadline;
   bool are_blocks_outdated_ = false;
 };

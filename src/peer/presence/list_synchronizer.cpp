@@ -34,6 +34,10 @@ void sort_by_name(std::vector<overlay::ContactEntry>& contacts) {
   std::ranges::sort(contacts, {}, &overlay::ContactEntry::user_name);
 }
 
+bool is_revocation(CommandKind kind) {
+  return kind == CommandKind::block_user || kind == CommandKind::remove_contact;
+}
+
 }  // namespace
 
 struct ListSynchronizer::CachedList {
@@ -196,16 +200,17 @@ void ListSynchronizer::send_list_reply(CommandId id,
 void ListSynchronizer::change_list(TimePoint now, CommandId id, CommandKind kind,
                                    const std::string& user_name) {
   ++open_change_count_;
-  if (kind == CommandKind::block_user) {
-    cache_.open_block(now, crypto::derive_user_id(user_name), directory_.hold_requests());
+  if (is_revocation(kind)) {
+    cache_.open_revocation(now, kind, crypto::derive_user_id(user_name),
+                           directory_.hold_requests());
   }
   directory_.change_list(
       now, kind, user_name,
       [this, id, kind, user_name, deadline = context_.get_command_deadline(now),
        generation = generation_](TimePoint time, const Result<overlay::ListChangeResult>& result) {
         --open_change_count_;
-        if (kind == CommandKind::block_user) {
-          cache_.close_block(time, crypto::derive_user_id(user_name));
+        if (is_revocation(kind)) {
+          cache_.close_revocation(time, kind, crypto::derive_user_id(user_name));
         }
         if (result) {
           if (generation == generation_) {
@@ -231,8 +236,7 @@ void ListSynchronizer::handle_unknown_outcome(TimePoint now, CommandKind kind, U
     book_.add_unconfirmed_change(kind, user);
     cache_.schedule_immediate_store(now);
   }
-  if ((kind == CommandKind::block_user || kind == CommandKind::remove_contact) && may_hold_key &&
-      own_record_.draw_local_key(now, context_.random)) {
+  if (is_revocation(kind) && may_hold_key && own_record_.draw_local_key(now, context_.random)) {
     connection_.mark_record_changed(now);
   }
 }

@@ -145,6 +145,19 @@ TEST_P(UnconfirmedRevocationTest, RestartedDeviceReadsTheOutcome) {
   EXPECT_EQ(get_shown_presence(*eve), busy);
 }
 
+// A kill at any time after the request has left must find the revocation in the state directory.
+TEST_P(UnconfirmedRevocationTest, IsStoredBeforeItIsSent) {
+  const auto previous_record = ann->records[overlay::StateKey::contacts];
+  start_outage();
+  ann->submit_command({GetParam(), "eve"});
+  network.run_for(1ms);
+  const auto record = ann->records[overlay::StateKey::contacts];
+  EXPECT_NE(record, previous_record);
+  // The outcome is unknown by then, and that is stored in the same way.
+  network.run_for(reply_deadline);
+  EXPECT_EQ(ann->records[overlay::StateKey::contacts], record);
+}
+
 INSTANTIATE_TEST_SUITE_P(Command, UnconfirmedRevocationTest,
                          testing::Values(block_user, remove_contact));
 
