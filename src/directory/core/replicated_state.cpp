@@ -87,6 +87,8 @@ ReplicatedState::ReplicatedState(TimePoint now, KeyValueStore& store, std::uint3
         open_versioned_value(*value, "the pool snapshot").read_remaining());
     check_stored_value(snapshot.has_value(), "the pool snapshot");
     pool_.restore_snapshot(*snapshot);
+    // The snapshot may precede a ban.
+    pool_.remove_banned_members(std::bind_front(&NetworkSettings::is_banned, &get_settings()));
     clock_.restore_snapshot(now, *snapshot, snapshot->replica_index() == replica_index);
   }
 }

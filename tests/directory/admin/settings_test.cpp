@@ -59,6 +59,17 @@ TEST_F(SettingsTest, BannedSupernodeLeavesThePoolUntilItsBanIsRemoved) {
   }
 }
 
+TEST_F(SettingsTest, RestartedReplicaDoesNotListASupernodeThatWasBannedAfterItsPoolSnapshot) {
+  SessionDevice& ann = add_signed_in_device("ann");
+  SessionDevice& bob = add_signed_in_device("bob");
+  ASSERT_TRUE(report_role(ann, Role::supernode));
+  network.run_for(2s);
+  ASSERT_TRUE(report_role(bob, Role::supernode));
+  ASSERT_TRUE(admin.run_operation(make_ban("ann")));
+  cluster.restart_replicas();
+  EXPECT_THAT(list_supernodes(), testing::Not(testing::Contains("ann")));
+}
+
 TEST_F(SettingsTest, MinimumVersionRefusesOlderApplications) {
   set_minimum_version("2.10");
   cluster.restart_replicas();
@@ -123,7 +134,7 @@ TEST(NetworkSettings, RefusesABanOrKeyBeyondItsLimit) {
 
 TEST(Arguments, MistypedRangeIsNoUser) {
   for (const char* text : {"10.0.0", "10.0.0.256", "10.0.0.1/8", "10.0.0.0/33", "10.0.0.0/", "::1",
-                           "10.0.0.1:7000", ""}) {
+                           "10.0.0.1:7000", "10.0.0.1-10.0.0.9", "10.0.0.1-9", ""}) {
     EXPECT_FALSE(directory::parse_ban(text)) << text;
   }
   EXPECT_EQ(directory::format_ban(directory::parse_ban(" 0.0.0.0/0 ").value()), "0.0.0.0/0");
