@@ -320,7 +320,7 @@ void Client::Runner::handle_trace(const overlay::Trace& trace) {
   } else if (const auto* refusal = std::get_if<overlay::ServiceRefused>(&trace)) {
     report_warning(refusal->cause == overlay::ServiceRefused::Cause::evicted
                        ? "this peer stops serving for 10 minutes, because other supernodes' probes "
-                         "through it have failed"
+                         "through it have failed or the operator has banned it"
                        : fmt::format("this peer does not serve, because no datagram that the "
                                      "directory sent to its advertised address {} has arrived",
                                      options_.advertised_address));

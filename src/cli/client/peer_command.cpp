@@ -59,7 +59,8 @@ void run_peer(const PeerArguments& arguments) {
     if (!console::run_unattended_peer(std::move(options), arguments.account_file, signal)) {
       signal.request_termination();
       console::print_to_standard_error(
-          fmt::format("cedarline: another device has signed in with the account of {}\n",
+          fmt::format("cedarline: another device has signed in with the account of {}, "
+                      "or the operator has ended its session\n",
                       arguments.account_file.string()));
       exit_on_failure(superseded_status);
     }
