@@ -4,6 +4,7 @@ import os
 import re
 import shutil
 import signal
+import time
 import urllib.request
 from collections.abc import Iterator
 from pathlib import Path
@@ -116,6 +117,31 @@ def test_tokens_work_once_in_json_and_in_the_console(
     fay.run_command("sign_in", user="fay", password="new")
     admin.run_command("remove-identity-key", service.key_id)
     admin.run_command("set-sign-up", "open")
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-revocation-leftovers.md")
+def test_sign_out_voids_a_token_of_a_service_whose_clock_is_ahead(
+        network: Network, admin: Admin, tmp_path: Path) -> None:
+    peer = start_user(network, "kay")
+    token = IdentityService(tmp_path, admin).sign_token("kay", iat=int(time.time()) + 55)
+    admin.run_command("sign-out", "kay")
+    assert peer.try_command("sign_in", user="kay", token=token).get("error") == "invalid_token"
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-revocation-leftovers.md")
+def test_operators_deletion_erases_the_devices_lists(network: Network, admin: Admin) -> None:
+    peer = start_user(network, "lea")
+    create_account(peer, "max")
+    peer.run_command("add_contact", user="max")
+    admin.run_command("delete-account", "lea")
+    peer.wait_for_event("superseded")
+    peer.stop_process()
+    assert not (network.directory / "lea/contacts").exists()
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-revocation-leftovers.md")
+def test_number_with_a_leading_zero_is_decimal(admin: Admin) -> None:
+    assert admin.run_program("read-audit-log", "--count", "08").returncode == 0
 
 
 def test_banned_supernode_stops_serving(network: Network, admin: Admin) -> None:
