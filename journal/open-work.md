@@ -1,39 +1,58 @@
-# Open work after the redesigns of 0.3
+# Open work in 0.3
 
-What the known issues do not show: what was not run, what got worse, and what must be decided. All testers were models.
+What the known issues do not show: what was not run, what got worse, and what must be decided. All testers were models. Nearly every run
+shared 32 cores with seven other workloads, at a load of 100 to 290, so real-time results are weak and long simulations were cut short.
 
 ## Mechanisms
 
-| Mechanism | State | Outside test |
-|---|---|---|
-| [Certified stores](certified-stores.md) | Built. A wrongly applied entry is still found only by a comparison. The seeded schedules do not run its rules. etcd 3.5 was only mocked. | **3 minutes**, no find. It needs a full one |
-| [Signed history](signed-history.md) | Built | 16 minutes: six finds, all fixed |
-| Safe side, lasting notices | Built. Its models were written with or after the code. A snapshot can still get a false `superseded` | 30 minutes: no loss and no stale ring |
-| Access by key | Keys and the stored choice are built. So are [invisible users](bug-M13.md#outcome), but for what a permit shows, and [the proxies of a relay-only caller](bug-caller-learns-callee-address.md#the-callers-address) | 13 minutes, before those two and local keys |
-| [Supernode standing](supernode-standing.md) | Audits replace certificates. The security rows are only narrowed. The eviction rule has no model. Uptime is only in each replica's memory, but witnesses need it stored | 16 minutes: six finds, one fixed |
-| [Low rate](low-rate.md), [unknown presence](unknown-presence.md) | Built. Slow ends can still drop a call after a pool loss: `split-group-presence` does with seed 2 | About 30 minutes each |
+| Mechanism | State |
+|---|---|
+| [Witnesses](witness-protocol.md), [rosters](roster-records.md), [certificates](certificates.md) | Built. [Four of five scenarios miss a target or are incomplete](calls-without-directory.md#runs). None ran on real processes. No rival design was built. No run reached the directory's return after hours. A witness sends up to 213 kbit/s in storms, against 50. A refusal by 13 signatures has no model |
+| [Even counts](even-counts.md) | Built. The audit passed on its own seed, at four replicas only on a second run, and on none of five fresh seeds; it showed no lost write. One restart of six took 44.8 s, untraced. The three directories have about 9,800 lines, and only because 131 moved elsewhere |
+| [Debian 13](debian-13.md) | The directory's tests and the upgrade passed there, before even counts and witnesses. The whole of `make test`, and `tools/test_debian_13.sh` as one script, have not run |
+| [Administration](administration.md) | Built, without a model, a broken build or a fuzz target. `real-morning` has not run with it. A running session outlives a raised minimum version. `restore` can revive a used token |
+| [Certified stores](certified-stores.md) | A wrongly applied entry is still found only by a comparison. The seeded schedules do not run its rules |
+| [Supernode standing](supernode-standing.md) | The security rows are only narrowed. The eviction rule has no model |
+| [Low rate](low-rate.md) | Slow ends can still drop a call after a pool loss: `split-group-presence` did with seed 2 |
 
-No second tester has tried the fixes that the testers made.
+Formats of earlier versions are still converted partly where they are read, not in one `migration` module. A client command is still described once for each interface.
+
+## Guarantees that are weaker than before witnesses
+
+- [Lost witnesses block password sign-ins](bug-lost-witnesses-block-sign-ins.md) for up to a lease. Version 0.2 kept `storm_recovery` there.
+- A callee that is paused with its clock rings for the rest of a witness permit. If the caller's machine is paused with it, [it can also answer](answer-permits.md).
+- A resume no longer excludes a clone of a whole machine at once. After a password change during a call, a modified copy can dial until that call ends.
 
 ## Worse than 0.2
 
-- A fresh permit for `answer` [fails 0.04% of calls](answer-permits.md) on consumer links, every call at round trips of 800 ms, and a callee with 20 to 40 kbit/s.
-  The caller sees `call_connected` even if `answer` then fails.
-- With every uplink at 256 kbit/s, presence violations rose from 2,700 to 7,000.
-- `thin-pool-presence` with seed 2 now keeps its promises, but fails 1.08% of calls instead of none. Not traced.
-- `relay-capacity` fails 24 to 38% of calls with `--media-sample 0.1`, and none at the default. Not traced, and not compared with 0.2.
-- Control traffic in `bench_presence` was 250.1 kbit/s, against a budget of 250.
+- A takeover waits up to 15.9 s if witnesses have restarted, or have signed for that user.
+- A `--relay-only` caller fails at round trips of 700 ms, and costs supernodes 34 datagrams instead of 14. A link handshake verifies two signatures.
+- `sharp-storm` on its own seed had an `audio_gap_p99` of 1.1 s, against a bound of 1 s. Seeds 3 and 4 passed. Not traced.
+- Not measured again: with every uplink at 256 kbit/s, presence violations rose from 2,700 to 7,000. `thin-pool-presence` with seed 2 failed 1.08% of calls instead of none.
+  `relay-capacity` failed 24 to 38% of calls with `--media-sample 0.1`.
 - Two disputed stores now both stop serving.
+
+## Changed checks
+
+A model reviewed the tests that changed up to 800b66e, and found eight that were looser. These are strict again, or replaced: the permit of zero latency, the loss of a dominant supernode,
+writes during a resize of one replica, the relay's smaller uplink, the owner's cut in the salt test, and both deleted expected failures. Two remain: `test_takeover[cloned_state]` accepted two end
+reasons, and one new test waited 1,001 ms instead of 1. Neither was looked at again.
+
+I read the removed assertions of the later changes, and the checker's, up to f205a658:
+
+- `call_failure_rate` leaves out a stranger's call to an invisible user, which [must now fail](bug-M13.md). `time_to_callable` does not probe such users.
+- The harness's callee sends audio from `answer` on, as the product's voice does. Its effect on the metrics was not measured.
+- `FailsInTimeWithoutTheDirectory` became three tests, because that answer now succeeds. The broken build `no_retry` became `late_retry`.
+- The test with two relay-only ends allows gaps of 250 ms; the earlier one, with one such end in effect, 200.
+- The weakened variant `LASTING_PLACEHOLDER` no longer failed once counts start at three, and got a new assertion. `RAISE_ON_A_MAJORITY` fails another assertion than before. Nobody else has checked these two.
+
+Many new tests were not seen to fail without their change, and several models were written with the code.
 
 ## Runs
 
-- Of 140 reproduction scripts of earlier finds, 135 held at 5f20a9b, before the testers' fixes. Those that speak the wire protocol ran as copies with version 3's
-  header and ticket sizes. The other five stop, as their logs show, at the refusal to resize from or to one replica in place; [their replacements](signed-history.md) are tests.
-- **Not run on this code:** `real-morning`, `sharp-storm` and `pool-loss` on real processes; `patch-morning`, `consumer-morning` and `long-outage` in simulation; any benchmark.
+- The reproduction scripts of earlier finds last ran at 5f20a9b: 135 of 140 held. The other five stop at the refusal to resize from or to one replica in place; [their replacements](signed-history.md) are tests.
+  Those that speak the wire protocol need the new ticket.
+- On real processes at 800b66e, `pool-loss` passed with seed 22: 0 of 1,645 calls failed, and orphans took 3.5 s at p99. `sharp-storm` was cut off by a timeout of 325 s.
+- **Not run on this code:** `real-morning`, `sharp-storm` and `pool-loss` on real processes; most existing scenarios in simulation; any benchmark; `tools/check_installation.sh`.
   The figures in the README and the manual are those of earlier versions.
-- Formats of earlier versions are still converted partly where they are read, not in one `migration` module.
-
-## To decide before witnesses
-
-[The model](witness-model.md) shows two guarantees that the design weakens: a callee that is paused with its clock can ring for 15 s instead of 2 s, and a resume
-no longer excludes a clone of a whole machine. No promise may weaken, so both need a rule first. `supernode/index` already uses the word "witness" for something else.
+- `TelemetryTest.LateRingIsAFailure` failed with one other random stream. Not traced.
