@@ -382,9 +382,8 @@ void Peer::handle_datagram(TimePoint now, const Endpoint& source, ByteView datag
     }
   } else if (const auto notice = directory::parse_notice_datagram(datagram)) {
     components_->takeovers.handle_notice_datagram(now, source, *notice);
-  } else if (components_->supernode && supernode::WitnessHost::is_own_datagram(datagram)) {
-    components_->supernode->handle_datagram(now, source, datagram);
-  } else if (header->family == wire::Family::directory) {
+  } else if (header->family == wire::Family::directory &&
+             !(components_->supernode && supernode::WitnessHost::is_own_datagram(datagram))) {
     if (!components_->telemetry.try_handle_reply(now, datagram) &&
         (!components_->network_updater ||
          !components_->network_updater->try_handle_reply(now, datagram))) {

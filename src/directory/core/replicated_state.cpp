@@ -306,6 +306,11 @@ void ReplicatedState::apply_command(TimePoint now, const proto::Command& command
     apply_owner_change(user, command.bind_device_key());
     return;
   }
+  apply_session_command(now, user, command);
+}
+
+void ReplicatedState::apply_session_command(TimePoint now, UserId user,
+                                            const proto::Command& command) {
   const SessionRow* stored = sessions_.find_row(user);
   if (stored == nullptr || (stored->session_id != command.session_id() &&
                             !stored->awaits_resume(command.owner_id(), Epoch{command.epoch()}))) {
@@ -356,18 +361,7 @@ void ReplicatedState::apply_command(TimePoint now, const proto::Command& command
       command.epoch() != 0 ? revoke_session(row) : end_session(row);
       break;
     case proto::Command::kUpdateHint:
-      // A restored session numbers its updates only from its grant on.
-      if (const bool is_numbered = command.owner_id() == 0;
-          !is_numbered ||
-          static_cast<std::uint8_t>(row.hint_sequence - command.sequence()) >= hint_replay_window) {
-        row.hint_sequence =
-            is_numbered ? static_cast<std::uint8_t>(command.sequence()) : row.hint_sequence;
-        if (command.detached_source() != 0) {
-          pool_.add_complaints(user, wire::to_address(command.detached_source()),
-                               decode_hint(row.hint));
-        }
-        row.hint = read_field<LocationHint>(command.update_hint());
-      }
+      apply_hint_update(row, command);
       break;
     case proto::Command::kReplacePresenceSalt:
       if (command.sequence() > row.write_sequence) {
@@ -388,6 +382,21 @@ void ReplicatedState::apply_command(TimePoint now, const proto::Command& command
   }
   if (row != *stored) {
     sessions_.put_row(row);
+  }
+}
+
+void ReplicatedState::apply_hint_update(SessionRow& row, const proto::Command& command) {
+  // A restored session numbers its updates only from its grant on.
+  if (const bool is_numbered = command.owner_id() == 0;
+      !is_numbered ||
+      static_cast<std::uint8_t>(row.hint_sequence - command.sequence()) >= hint_replay_window) {
+    row.hint_sequence =
+        is_numbered ? static_cast<std::uint8_t>(command.sequence()) : row.hint_sequence;
+    if (command.detached_source() != 0) {
+      pool_.add_complaints(row.user, wire::to_address(command.detached_source()),
+                           decode_hint(row.hint));
+    }
+    row.hint = read_field<LocationHint>(command.update_hint());
   }
 }
 
