@@ -17,6 +17,21 @@ shared 32 cores with seven other workloads, at a load of 100 to 290, so real-tim
 
 Formats of earlier versions are still converted partly where they are read, not in one `migration` module. A client command is still described once for each interface.
 
+## Outside tests
+
+| Topic | Minutes | Result | Not tried |
+|---|---|---|---|
+| Directory, 3 to 6 replicas, stores, histories | 31 | No lost write in 55 runs with 34,000 writes. The audit's outages of 18 s came from its own router, short of CPU time. Three more audits at four replicas failed, mostly through two faults of the audit's checker, now fixed | Real power loss, EIO, witnesses during `restore` |
+| Witnesses | 33 | No stale ring. [Five open finds](bug-outage-finds.md), one fixed | Delay, loss, lease expiry, splits |
+| Accounts, invisible users | 28 | Six finds fixed, two of them leaks. [Three open](bug-revocation-leftovers.md) | Partitions, `restore`, the library, size limits |
+| Sessions | 26 | Three finds fixed, two open; all concern password changes or copied state | Power loss, partitions, a program written for 0.2 |
+
+No second tester has tried these fixes, the erasure of witnesses, the removal of a hung leader, or the supervisor's TLS server. The 2,005 random outages preceded them. Small finds without a test:
+
+- A forked store can report "replica 1 has entries that replica 1 lacks". `status` prints no `Recovery` line when all replicas are fenced.
+- A suspended or deleted supernode stays listed for about 20 s. A user named like `1.2.3.4` cannot be banned by name. A JWT with `typ: at+jwt` is refused with a message about its signature.
+- A replaced device that starts during an outage reports `sign_in_refused`, not `superseded`.
+
 ## Guarantees that are weaker than before witnesses
 
 - [Lost witnesses block password sign-ins](bug-lost-witnesses-block-sign-ins.md) for up to a lease. Version 0.2 kept `storm_recovery` there.
@@ -43,6 +58,7 @@ I read the removed assertions of the later changes, and the checker's, up to f20
 - `call_failure_rate` leaves out a stranger's call to an invisible user, which [must now fail](bug-M13.md). `time_to_callable` does not probe such users.
 - The harness's callee sends audio from `answer` on, as the product's voice does. Its effect on the metrics was not measured.
 - `FailsInTimeWithoutTheDirectory` became three tests, because that answer now succeeds. The broken build `no_retry` became `late_retry`.
+- The audit judges a ring before the grant by the inherited login. A tester found that `callee_rang` now also excuses a killed callee that never got a grant, even a replaced one. That is looser, and open.
 - The test with two relay-only ends allows gaps of 250 ms; the earlier one, with one such end in effect, 200.
 - The weakened variant `LASTING_PLACEHOLDER` no longer failed once counts start at three, and got a new assertion. `RAISE_ON_A_MAJORITY` fails another assertion than before. Nobody else has checked these two.
 
