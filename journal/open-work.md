@@ -58,7 +58,7 @@ I read the removed assertions of the later changes, and the checker's, up to f20
 - `call_failure_rate` leaves out a stranger's call to an invisible user, which [must now fail](bug-M13.md). `time_to_callable` does not probe such users.
 - The harness's callee sends audio from `answer` on, as the product's voice does. Its effect on the metrics was not measured.
 - `FailsInTimeWithoutTheDirectory` became three tests, because that answer now succeeds. The broken build `no_retry` became `late_retry`.
-- The audit judges a ring before the grant by the inherited login. A tester found that `callee_rang` now also excuses a killed callee that never got a grant, even a replaced one. That is looser, and open.
+- The audit judges a ring before the grant by the inherited login. A tester found that `callee_rang` then excused a killed callee without a grant, even a replaced one. It now excuses only a current one; that change has no test.
 - The test with two relay-only ends allows gaps of 250 ms; the earlier one, with one such end in effect, 200.
 - The weakened variant `LASTING_PLACEHOLDER` no longer failed once counts start at three, and got a new assertion. `RAISE_ON_A_MAJORITY` fails another assertion than before. Nobody else has checked these two.
 

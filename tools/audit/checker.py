@@ -102,7 +102,9 @@ def check_rings(record: Record, verdict: Verdict) -> None:
             is_callee_killed = any(
                 other.user == callee and request.send_time < other.end_time
                 and abs(other.end_time - request.reply_time) < RING_END_TOLERANCE
-                and record.get_session_epoch(other, other.end_time)
+                and (epoch := record.get_session_epoch(other, other.end_time))
+                and (other.get_epoch(other.end_time)
+                     or request.send_time < record.get_replacement_time(callee, epoch))
                 for other in record.processes)
             verdict.check_rule("no_stale_ring.callee_rang", is_callee_killed
                                or (request.replies[0]["call_id"], caller, callee) in rings,
