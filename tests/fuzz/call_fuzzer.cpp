@@ -102,7 +102,8 @@ class HostileCall {
   CallSupernode supernode_{world_, supernode_address};
   CallClient caller_{world_, {1, 1}, "eve"};
   CallClient callee_{world_, {2, 1}, "bob"};
-  peer::CallContext context_{caller_.context, caller_, caller_, caller_, caller_, caller_.port};
+  peer::CallContext context_{caller_.context, caller_, caller_,     caller_,
+                             caller_,         caller_, caller_.port};
   std::optional<peer::PathSet> paths_;
 };
 
