@@ -111,12 +111,14 @@ void write_certificate(wire::Writer& writer, const Certificate& certificate) {
 std::optional<Certificate> read_certificate(wire::Reader& reader) {
   Certificate certificate;
   certificate.claims = {reader.read<UserId>(), reader.read<std::uint32_t>(),
-                        reader.read<PublicKey>(), reader.read<std::uint8_t>() != 0};
+                        reader.read<PublicKey>()};
+  const auto reuse_flag = reader.read<std::uint8_t>();
+  certificate.claims.is_name_reused = reuse_flag != 0;
   certificate.salt = reader.read<Salt>();
   certificate.signature = reader.read<Signature>();
   certificate.leaf_index = reader.read<std::uint8_t>();
   certificate.depth = reader.read<std::uint8_t>();
-  if (certificate.depth > certificate_depth_max) {
+  if (reuse_flag > 1 || certificate.depth > certificate_depth_max) {
     return std::nullopt;
   }
   for (std::size_t level = 0; level < certificate.depth; ++level) {

@@ -173,7 +173,8 @@ struct CallSupernode final : CallNode, overlay::SupernodeHost {
   void handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram) override {
     if (wire::parse_header(datagram).value_or(wire::Header{}).family == wire::Family::link) {
       links.handle_datagram(now, source, datagram);
-    } else if (wire::parse_header(datagram).value().family == wire::Family::media) {
+    } else if (const auto header = wire::parse_header(datagram);
+               header && header->family == wire::Family::media) {
       relay.try_handle_proxied_reply(now, source, datagram);
     } else if (supernode::CallRouter::is_signal(datagram)) {
       router.handle_datagram(now, source, datagram);
