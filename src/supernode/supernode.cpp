@@ -620,7 +620,14 @@ void Supernode::handle_sample(TimePoint now) {
       auditor_.start_audit(now, *sample.audit_order);
     }
   }
-  if (!is_operator_run() && reachability_.is_round_due(now)) {
+  // A NAT still admits the supernodes of the previous process. If that one has stored none, only
+  // the resume's grant names them.
+  const overlay::SessionInfo* session = directory_.get_session();
+  const auto lacks_previous_contacts = [&] {
+    return session != nullptr && session->confirmation != overlay::Confirmation::directory &&
+           attachments_.sample_supernodes(1).empty();
+  };
+  if (!is_operator_run() && reachability_.is_round_due(now) && !lacks_previous_contacts()) {
     reachability_.start_round(now, list_dial_back_partners(now));
   }
   evaluate_mass_failure(now);

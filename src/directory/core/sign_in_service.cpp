@@ -377,7 +377,7 @@ std::vector<SignInService::GrantedSignIn> SignInService::select_granted(
     if (sign_in.is_commit_confirmed || context_.state.get_pool().get_supernode_count() == 0 ||
         !context_.notifier.has_unacknowledged_lookup(
             {row->user, row->get_epoch(), row->get_login_tag()})) {
-      granted.push_back({&sign_in, *row, *claims});
+      granted.push_back({*row, &sign_in, *claims});
     } else if (now < *sign_in.commit_time + notice_wait_max) {
       deferred_sign_ins_.emplace(now + notice_poll_interval, std::move(sign_in));
     } else {

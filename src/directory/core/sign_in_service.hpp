@@ -38,8 +38,8 @@ class SignInService {
 
  private:
   struct GrantedSignIn {
-    const PendingSignIn* sign_in;
     SessionRow row;
+    const PendingSignIn* sign_in;
     crypto::CertificateClaims claims;
   };
 
