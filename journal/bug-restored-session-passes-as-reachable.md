@@ -7,3 +7,4 @@ Both had been killed before they stored a supernode. A restored session reports 
 supernodes for strangers, and the NAT still admitted them. Before sessions were restored, the grant had named them first.
 
 A round now waits until the grant, or until the cache has a supernode. There is no deterministic test.
+With the fix, the test passed 36 of 36 parallel runs.

@@ -72,3 +72,4 @@ Many new tests were not seen to fail without their change, and several models we
 - **Not run on this code:** `real-morning`, `sharp-storm` and `pool-loss` on real processes; most existing scenarios in simulation; any benchmark; `tools/check_installation.sh`.
   The figures in the README and the manual are those of earlier versions.
 - `TelemetryTest.LateRingIsAFailure` failed with one other random stream. Not traced.
+- These new real-process tests were looped fewer than ten times: `test_even_counts` (7), `test_rosters` (4), `test_restored_session`, `test_region_split`, `test_messages`, and the testers' additions.
