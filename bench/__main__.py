@@ -20,6 +20,9 @@ PATHS: dict[str, dict[str, Callable[[Testbed], Figures]]] = {
                    "cedarline": product_paths.measure_warm_calls,
                    "cedarline_relayed": product_paths.measure_relayed_calls,
                    "cedarline_cold": product_paths.measure_cold_calls},
+    "ringing_call": {"peer": peer_paths.measure_ringing_invite,
+                     "cedarline": product_paths.measure_ringing_calls,
+                     "cedarline_relayed": product_paths.measure_relayed_ringing_calls},
     "relay": {"peer": peer_paths.measure_turn_relay, "cedarline": product_paths.measure_relay,
               "roofline": peer_paths.measure_udp_echo},
     "overload": {"peer": peer_paths.measure_register_overload,
@@ -36,7 +39,8 @@ def list_costs(runs: list[Figures]) -> list[float]:
 
 def make_report(runs: dict[str, PathRuns]) -> Figures:
     costs = {path: (list_costs(systems["peer"]), list_costs(systems["cedarline"]))
-             for path, systems in runs.items() if path != "overload"}
+             for path, systems in runs.items()
+             if path != "overload" and {"peer", "cedarline"} <= systems.keys()}
     return {
         "ratios": {path: round(statistics.median(peer) / statistics.median(product), 3)
                    for path, (peer, product) in costs.items()},
@@ -51,14 +55,18 @@ def make_report(runs: dict[str, PathRuns]) -> Figures:
 
 def format_run(figures: Figures) -> str:
     cpu_times = ", ".join(f"{name} {seconds} s" for name, seconds in figures["cpu_seconds"].items())
+    datagram_count = figures.get("server_datagrams", 0) / figures["succeeded"]
+    datagrams = f"{datagram_count:.1f} datagrams, " if datagram_count else ""
     return (f"{figures['cpu_us_per_operation']:.2f} us, {figures['offered_per_second']}/s offered, "
-            f"{figures['succeeded'] / figures['offered']:.2%} succeeded, "
+            f"{figures['succeeded'] / figures['offered']:.2%} succeeded, {datagrams}"
             f"p99 {figures['p99_ms']:.1f} ms; {cpu_times}")
 
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="python3 -m bench", description=__doc__)
     parser.add_argument("--paths", nargs="+", choices=PATHS, default=list(PATHS))
+    systems = sorted({system for path in PATHS.values() for system in path})
+    parser.add_argument("--systems", nargs="+", choices=systems, default=systems)
     parser.add_argument("--runs", type=int, choices=range(1, 21), default=3, metavar="1..20")
     parser.add_argument("--seconds", type=int, choices=range(1, 31), default=8, metavar="1..30",
                         help="the duration of each load")
@@ -72,6 +80,8 @@ def run_benchmark(options: argparse.Namespace) -> None:
                   "seconds": options.seconds, "initial_load_average": os.getloadavg()[0]}
     for path in options.paths * options.runs:
         for system, measure_system in PATHS[path].items():
+            if system not in options.systems:
+                continue
             with Testbed(options.seconds) as testbed:
                 figures = measure_system(testbed)
             runs[path].setdefault(system, []).append(figures)

@@ -4,9 +4,11 @@ import csv
 import shutil
 import subprocess
 import time
+from pathlib import Path
 
 from bench.testbed import (ACCOUNT_COUNT, BENCH_LOAD, CALL_LOAD_CORES, LOAD_CORES, OVERLOAD_RATE,
-                           PACKETS_IN_FLIGHT, PEER_FILES, SERVER_CORES, Command, Figures, Testbed)
+                           PACKETS_IN_FLIGHT, PEER_FILES, RING_SECONDS,
+                           RINGING_CALLS_PER_GENERATOR, SERVER_CORES, Command, Figures, Testbed)
 from driver import REPLY_DEADLINE, START_TIMEOUT, wait_until
 
 SERVER_PORT = 5060
@@ -44,9 +46,9 @@ def get_sipp_ip(testbed: Testbed, index: int) -> str:
     return f"{testbed.subnet}.1.{index + 1}"
 
 
-def make_sipp_command(testbed: Testbed, scenario: str, index: int, port: int) -> Command:
+def make_sipp_command(testbed: Testbed, scenario_file: Path, index: int, port: int) -> Command:
     ip = get_sipp_ip(testbed, index)
-    return ["sipp", "-sf", PEER_FILES / f"{scenario}.xml", "-i", ip, "-p", port, "-bind_local",
+    return ["sipp", "-sf", scenario_file, "-i", ip, "-p", port, "-bind_local",
             "-mi", ip, "-mp", 2 * port + 10000, "-ci", ip, "-cp", port + 1000, "-nostdin",
             "-buff_size", 4 << 20, "-default_behaviors", "none"]
 
@@ -56,8 +58,8 @@ def make_client_command(testbed: Testbed, scenario: str, index: int, user_count:
     users_file = testbed.directory / f"users{index}.csv"
     users_file.write_text(f"SEQUENTIAL,PRINTF={user_count}\n"
                           f"{user};[authentication username={user} password=secret]\n")
-    return [*make_sipp_command(testbed, scenario, index, CALLER_PORT), "-inf", users_file,
-            "-recv_timeout", 32000, f"{testbed.server_ip}:{SERVER_PORT}"]
+    return [*make_sipp_command(testbed, PEER_FILES / f"{scenario}.xml", index, CALLER_PORT),
+            "-inf", users_file, "-recv_timeout", 32000, f"{testbed.server_ip}:{SERVER_PORT}"]
 
 
 def read_tables(testbed: Testbed, pattern: str) -> list[list[dict[str, str]]]:
@@ -115,16 +117,20 @@ def measure_tls_register(testbed: Testbed) -> Figures:
                                       users=4000, in_flight=32)
 
 
-def measure_invite(testbed: Testbed, worker_count: int = 1) -> Figures:
-    start_kamailio(testbed, "udp", worker_count=worker_count)
-    count = max(len(testbed.load_cores) // 3, 1)
+def start_callees(testbed: Testbed, count: int, scenario_file: Path) -> None:
     for index in range(count):
         testbed.run_command([
             *make_client_command(testbed, "register", index, CALLEES_PER_GENERATOR),
             "-m", CALLEES_PER_GENERATOR, "-r", 20000, "-l", 20])
         testbed.start_process(testbed.load_cores,
-                              make_sipp_command(testbed, "callee", index, CALLEE_PORT))
+                              make_sipp_command(testbed, scenario_file, index, CALLEE_PORT))
         wait_for_port(get_sipp_ip(testbed, index), CALLEE_PORT)
+
+
+def measure_invite(testbed: Testbed, worker_count: int = 1) -> Figures:
+    start_kamailio(testbed, "udp", worker_count=worker_count)
+    count = max(len(testbed.load_cores) // 3, 1)
+    start_callees(testbed, count, PEER_FILES / "callee.xml")
     return measure_sipp(testbed, [
         [*make_client_command(testbed, "caller", index, CALLEES_PER_GENERATOR),
          "-users", 48 * worker_count // count] for index in range(count)])
@@ -133,6 +139,23 @@ def measure_invite(testbed: Testbed, worker_count: int = 1) -> Figures:
 def measure_invite_on_all_cores(testbed: Testbed) -> Figures:
     testbed.load_cores = CALL_LOAD_CORES
     return measure_invite(testbed, len(SERVER_CORES))
+
+
+def measure_ringing_invite(testbed: Testbed) -> Figures:
+    """Offers the rate of Cedarline's closed loop, and measures until the last call has ended."""
+    start_kamailio(testbed, "udp")
+    scenario = testbed.directory / "ringing_callee.xml"
+    answer = '<send retrans="500">'
+    scenario.write_text((PEER_FILES / "callee.xml").read_text().replace(
+        answer, f'<pause milliseconds="{1000 * RING_SECONDS}"/>{answer}'))
+    start_callees(testbed, 1, scenario)
+    rate = len(CALL_LOAD_CORES) * RINGING_CALLS_PER_GENERATOR // RING_SECONDS
+    call_count = int(rate * testbed.seconds)
+    figures = measure_sipp(testbed, [[
+        *make_client_command(testbed, "caller", 0, CALLEES_PER_GENERATOR),
+        "-r", rate, "-l", call_count, "-m", call_count]], RING_SECONDS + 1)
+    del figures["answered_within_5s"]
+    return {**figures, "p99_ms": figures["p99_ms"] - 1000 * RING_SECONDS}
 
 
 def measure_packets(testbed: Testbed, generator: str) -> Figures:

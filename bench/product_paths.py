@@ -4,8 +4,8 @@ import json
 import subprocess
 
 from bench.testbed import (ACCOUNT_COUNT, CALL_LOAD_CORES, LOAD_CORES, OVERLOAD_RATE,
-                           PACKETS_IN_FLIGHT, REPLICA_COUNT, SERVER_CORES, Figures, Testbed,
-                           sum_results)
+                           PACKETS_IN_FLIGHT, REPLICA_COUNT, RING_SECONDS,
+                           RINGING_CALLS_PER_GENERATOR, SERVER_CORES, Figures, Testbed, sum_results)
 from driver import CEDARLINE, START_TIMEOUT, wait_until
 
 NETWORK_OPTION = "--network=network.toml"
@@ -111,6 +111,15 @@ def measure_relayed_calls(testbed: Testbed) -> Figures:
 
 def measure_cold_calls(testbed: Testbed) -> Figures:
     return measure_calls(testbed, COLD_CALLS_IN_FLIGHT_PER_GENERATOR, "--restart-caller")
+
+
+def measure_ringing_calls(testbed: Testbed, *options: str) -> Figures:
+    return measure_calls(testbed, RINGING_CALLS_PER_GENERATOR, f"--ring-seconds={RING_SECONDS}",
+                         *options)
+
+
+def measure_relayed_ringing_calls(testbed: Testbed) -> Figures:
+    return measure_ringing_calls(testbed, "--relay-only")
 
 
 def measure_relay(testbed: Testbed) -> Figures:

@@ -36,6 +36,9 @@ GENERATOR_COUNT = max(count for count in (1, 2, 4) if count <= len(LOAD_CORES))
 ACCOUNT_COUNT = 50_000
 OVERLOAD_RATE = 72_000
 PACKETS_IN_FLIGHT = 200
+RING_SECONDS = 10
+# Of a generator's 200 users, 20 stay idle, so that the pairs vary.
+RINGING_CALLS_PER_GENERATOR = 90
 
 
 def pin_command(cores: list[int], command: Command) -> Command:

@@ -17,6 +17,11 @@ class CallLoad {
   }
 
   Totals generate_load() {
+    return options_.ring_duration > 0s ? measure_steady_state() : measure_whole_calls();
+  }
+
+ private:
+  Totals measure_whole_calls() {
     wait_for_start(group_.loop);
     end_time_ = runtime::read_boot_clock() + options_.duration;
     group_.take_server_datagram_count();
@@ -27,7 +32,26 @@ class CallLoad {
     return totals_;
   }
 
- private:
+  /// A call outlasts the measurement, so the calls are staggered before it, and those that end
+  /// during it count.
+  Totals measure_steady_state() {
+    const TimePoint start_time = runtime::read_boot_clock();
+    for (in_flight_count_ = 0; in_flight_count_ < options_.in_flight_count;) {
+      ++in_flight_count_;
+      start_calls();
+      group_.loop.run_for(start_time +
+                          options_.ring_duration * in_flight_count_ / options_.in_flight_count -
+                          runtime::read_boot_clock());
+    }
+    wait_for_start(group_.loop);
+    totals_ = {.offered_count = open_call_count_};
+    group_.take_server_datagram_count();
+    group_.loop.run_for(options_.duration);
+    totals_.offered_count -= open_call_count_;
+    totals_.server_datagram_count = group_.take_server_datagram_count();
+    return totals_;
+  }
+
   struct Call {
     User& caller;
     User& callee;
@@ -51,8 +75,7 @@ class CallLoad {
 
   void start_calls() {
     const TimePoint now = runtime::read_boot_clock();
-    while (now < end_time_ && open_call_count_ < options_.in_flight_count &&
-           idle_users_.size() >= 2) {
+    while (now < end_time_ && open_call_count_ < in_flight_count_ && idle_users_.size() >= 2) {
       start_call(now);
     }
   }
@@ -77,7 +100,8 @@ class CallLoad {
     }
     if (progress == User::CallProgress::connected) {
       if (++call.connected_count == 2) {
-        totals_.latency.add_sample(runtime::read_boot_clock() - call.dial_time);
+        totals_.latency.add_sample(runtime::read_boot_clock() - call.dial_time -
+                                   options_.ring_duration);
         call.caller.hang_up();
       }
     } else if (progress == User::CallProgress::failed || call.connected_count != 2) {
@@ -98,7 +122,8 @@ class CallLoad {
   std::vector<User*> idle_restarting_callers_;
   std::vector<User*> idle_users_;
   std::size_t open_call_count_ = 0;
-  TimePoint end_time_;
+  std::uint32_t in_flight_count_ = options_.in_flight_count;
+  TimePoint end_time_ = no_deadline;
   Totals totals_;
 };
 

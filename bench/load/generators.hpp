@@ -21,6 +21,8 @@ struct Options {
   std::uint32_t in_flight_count = 1;
   bool restarts_caller = false;
   bool is_relay_only = false;
+  /// From a callee's `ringing` event to its answer.
+  Duration ring_duration{};
   Duration duration = 8s;
 };
 
@@ -28,7 +30,7 @@ struct Options {
 struct Totals {
   std::uint64_t offered_count = 0;
   std::uint64_t succeeded_count = 0;
-  /// Sent to supernodes and to the directory. Only the call generator counts them.
+  /// Sent to supernodes and to the directory, without pings. Only the call generator counts them.
   std::uint64_t server_datagram_count = 0;
   harness::LatencyHistogram latency;
 };

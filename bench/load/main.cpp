@@ -54,6 +54,10 @@ int run_program(int argument_count, char** arguments) {
          "--seconds", [&](double seconds) { options.duration = from_seconds(seconds); },
          "The duration of the load")
       ->check(CLI::Range(0.1, 600.0));
+  app.add_option_function<double>(
+         "--ring-seconds", [&](double seconds) { options.ring_duration = from_seconds(seconds); },
+         "How long a call rings before it is answered")
+      ->check(CLI::Range(0.0, 30.0));
   for (const auto& command : {std::pair("calls", &generate_calls),
                               {"relay", &generate_relayed_audio},
                               {"turn", &generate_turn_packets},

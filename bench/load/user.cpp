@@ -18,25 +18,30 @@ constexpr Duration attach_timeout = 60s;
 constexpr double idle_datagrams_per_second_max = 0.5;
 constexpr Duration idle_duration_min = 3s;
 
-/// Leaves out media, and the pings and uplink echoes that a user sends whether or not it calls.
+/// Leaves out the pings and uplink echoes that a user sends whether or not it calls.
 bool is_counted(ByteView datagram) {
   const wire::Header header = wire::parse_header(datagram).value();
-  return header.family != wire::Family::media && header.family != wire::Family::uplink &&
+  return header.family != wire::Family::uplink &&
          (header.family != wire::Family::link ||
           header.type != to_underlying(link::DatagramType::ping));
 }
 
 }  // namespace
 
-User::User(runtime::EventLoop& loop, const overlay::PeerConfig& config, std::uint32_t ip,
-           std::uint32_t account)
+User::User(runtime::EventLoop& loop, const overlay::PeerConfig& config, const Options& options,
+           std::uint32_t index)
     : loop_(loop),
       config_(config),
-      name_(harness::format_user_name(account)),
-      transport_(loop, {.address = {ip, 0}, .accepts_tcp = false, .uses_kernel_timestamps = true}) {
+      options_(options),
+      name_(harness::format_user_name(options.first_account + index)),
+      transport_(loop, {.address = {options.first_ip + index, 0},
+                        .accepts_tcp = false,
+                        .uses_kernel_timestamps = true}),
+      answer_timer_(loop, [this](TimePoint) { answer_call(); }) {
   restart_peer();
-  submit_command(
-      {.kind = CommandKind::sign_in, .user = name_, .password = harness::format_password(account)});
+  submit_command({.kind = CommandKind::sign_in,
+                  .user = name_,
+                  .password = harness::format_password(options.first_account + index)});
 }
 
 void User::restart_peer() {
@@ -58,6 +63,8 @@ void User::place_call(User& callee) {
   callee.other_user_ = name_;
   submit_command({.kind = CommandKind::call, .user = callee.name_, .call_id = call_id_});
 }
+
+void User::answer_call() { submit_command({.kind = CommandKind::answer, .call_id = call_id_}); }
 
 void User::hang_up() { submit_command({.kind = CommandKind::hang_up, .call_id = call_id_}); }
 
@@ -88,7 +95,8 @@ void User::check_call(CallId call_id) const {
 // A peer that gets a late answer falls back to TCP, but only UDP is compared.
 void User::send(const Endpoint& destination, ByteView datagram) {
   if (destination.protocol == Protocol::udp) {
-    server_datagram_count_ += is_counted(datagram) ? 1 : 0;
+    const bool is_to_user = destination.address.ip - options_.first_ip < options_.user_count;
+    server_datagram_count_ += !is_to_user && is_counted(datagram) ? 1 : 0;
     // Deferred, so that encryption does not space out the packets of a burst.
     loop_.post(
         [this, destination, bytes = to_bytes(datagram)] { transport_.send(destination, bytes); });
@@ -105,6 +113,7 @@ void User::handle_reply(CommandId, const Reply& reply) {
 void User::handle_event(const Event& event) {
   if (event.kind == EventKind::call_ended) {
     check_call(event.call_id);
+    answer_timer_.set_deadline(no_deadline);
     const bool is_hung_up =
         event.reason == CallEndReason::hung_up || event.reason == CallEndReason::remote_hung_up;
     report_progress(is_hung_up ? CallProgress::ended : CallProgress::failed);
@@ -117,10 +126,12 @@ void User::handle_event(const Event& event) {
     throw std::runtime_error(
         fmt::format("{} expected a call with {}, found {}", name_, other_user_, event.user));
   }
-  if (event.kind == EventKind::ringing) {
-    loop_.post([this] { submit_command({.kind = CommandKind::answer, .call_id = call_id_}); });
-  } else {
+  if (event.kind == EventKind::call_connected) {
     report_progress(CallProgress::connected);
+  } else if (options_.ring_duration > 0s) {
+    answer_timer_.set_deadline(runtime::read_boot_clock() + options_.ring_duration);
+  } else {
+    loop_.post([this] { answer_call(); });
   }
 }
 
@@ -144,7 +155,7 @@ UserGroup::UserGroup(const Options& options, bool allows_direct_media)
              .supernode = {.mode = SupernodeMode::never},
              .allows_direct_media = allows_direct_media} {
   for (std::uint32_t index = 0; index < options.user_count; ++index) {
-    users.emplace_back(loop, config, options.first_ip + index, options.first_account + index);
+    users.emplace_back(loop, config, options, index);
     loop.run_for(sign_in_interval);
   }
   const auto count_unattached_users = [&] {

@@ -10,15 +10,15 @@
 
 namespace cedarline::bench {
 
-/// A real peer on its own socket. It answers at once, and throws on an event or a frame that does
-/// not belong to its current call.
+/// A real peer on its own socket. It answers after Options::ring_duration, and throws on an event
+/// or a frame that does not belong to its current call.
 class User final : overlay::Observer, overlay::PasswordHasher, Transport {
  public:
   enum class CallProgress : std::uint8_t { connected, ended, failed };
 
   /// Starts to sign in with the password of an account from `cedarline load-import`.
-  User(runtime::EventLoop& loop, const overlay::PeerConfig& config, std::uint32_t ip,
-       std::uint32_t account);
+  User(runtime::EventLoop& loop, const overlay::PeerConfig& config, const Options& options,
+       std::uint32_t index);
 
   /// Replaces the peer as a crash and a restart do: the session is resumed, and no link is open.
   void restart_peer();
@@ -37,6 +37,7 @@ class User final : overlay::Observer, overlay::PasswordHasher, Transport {
  private:
   void submit_command(Command command);
   void report_progress(CallProgress progress);
+  void answer_call();
   void check_call(CallId call_id) const;
 
   void send(const Endpoint& destination, ByteView datagram) override;
@@ -49,12 +50,14 @@ class User final : overlay::Observer, overlay::PasswordHasher, Transport {
 
   runtime::EventLoop& loop_;
   const overlay::PeerConfig& config_;
+  const Options& options_;
   std::string name_;
   runtime::SocketTransport transport_;
   crypto::SecureRandom random_;
   harness::MemoryStateStore state_store_;
   std::optional<peer::Peer> peer_;
   std::optional<runtime::NodeDriver> driver_;
+  runtime::Timer answer_timer_;
   std::uint64_t command_count_ = 0;
   std::uint64_t server_datagram_count_ = 0;
   CallId call_id_{};
