@@ -12,9 +12,8 @@ constexpr int concealed_frames_max = 5;
 
 }  // namespace
 
-Encoder::Encoder()
-    : state_(opus_encoder_create(sample_rate, 1, OPUS_APPLICATION_VOIP, nullptr),
-             opus_encoder_destroy) {
+Encoder::Encoder(int rate)
+    : state_(opus_encoder_create(rate, 1, OPUS_APPLICATION_VOIP, nullptr), opus_encoder_destroy) {
   CEDARLINE_CHECK(state_ != nullptr);
   opus_encoder_ctl(state_.get(), OPUS_SET_BITRATE(encoded_bits_per_second));
   // In-band FEC stays off: at this constant rate it distorts lossless calls (journal/voice.md).
@@ -26,34 +25,38 @@ void Encoder::set_frame_size_max(std::size_t size) {
   opus_encoder_ctl(state_.get(), OPUS_SET_BITRATE(bit_count * int{1s / audio_frame_interval}));
 }
 
-Bytes Encoder::encode_frame(const PcmFrame& frame) {
+Bytes Encoder::encode_frame(PcmView frame) {
   Bytes encoded(encoded_frame_size);
-  const int size = opus_encode(state_.get(), frame.data(), frame_sample_count, encoded.data(),
-                               encoded_frame_size);
+  const int size = opus_encode(state_.get(), frame.data(), static_cast<int>(frame.size()),
+                               encoded.data(), encoded_frame_size);
   CEDARLINE_CHECK(size > 0);
   encoded.resize(size);
   return encoded;
 }
 
-Decoder::Decoder() : state_(opus_decoder_create(sample_rate, 1, nullptr), opus_decoder_destroy) {
+Decoder::Decoder(int rate) : state_(opus_decoder_create(rate, 1, nullptr), opus_decoder_destroy) {
   CEDARLINE_CHECK(state_ != nullptr);
+}
+
+void Decoder::decode_frame(ByteView encoded, MutablePcmView frame) {
+  const auto decode_bytes = [&](ByteView bytes) {
+    const auto sample_count = static_cast<int>(frame.size());
+    return opus_decode(state_.get(), bytes.data(), static_cast<int>(bytes.size()), frame.data(),
+                       sample_count, /*decode_fec=*/0) == sample_count;
+  };
+  if (!encoded.empty() && decode_bytes(encoded)) {
+    concealed_frame_count_ = 0;
+  } else if (concealed_frame_count_ < concealed_frames_max && decode_bytes({})) {
+    ++concealed_frame_count_;
+  } else {
+    std::ranges::fill(frame, 0);
+  }
 }
 
 PcmFrame Decoder::decode_frame(ByteView encoded) {
   PcmFrame frame{};
-  const auto decode_bytes = [&](ByteView bytes) {
-    return opus_decode(state_.get(), bytes.data(), static_cast<int>(bytes.size()), frame.data(),
-                       frame_sample_count, /*decode_fec=*/0) == frame_sample_count;
-  };
-  if (!encoded.empty() && decode_bytes(encoded)) {
-    concealed_frame_count_ = 0;
-    return frame;
-  }
-  if (concealed_frame_count_ < concealed_frames_max && decode_bytes({})) {
-    ++concealed_frame_count_;
-    return frame;
-  }
-  return {};
+  decode_frame(encoded, frame);
+  return frame;
 }
 
 }  // namespace cedarline::audio

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <cstdint>
+#include <span>
 
 #include "base/constants.hpp"
 
@@ -12,6 +13,11 @@ inline constexpr int sample_rate = 48'000;
 inline constexpr int frame_sample_count = sample_rate * audio_frame_interval / 1s;
 
 using PcmFrame = std::array<std::int16_t, frame_sample_count>;
+/// Samples at a rate that the user of the span states.
+using PcmView = std::span<const std::int16_t>;
+using MutablePcmView = std::span<std::int16_t>;
+
+constexpr std::size_t count_frame_samples(int rate) { return rate * audio_frame_interval / 1s; }
 
 /// Sources and sinks do not wait for samples or room, and throw std::runtime_error when they fail
 /// for good.

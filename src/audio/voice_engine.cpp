@@ -36,14 +36,17 @@ VoiceEngine::VoiceEngine(AudioOptions options, Callbacks callbacks)
                    : create_capture_worker(options_.sound_device)),
       playback_(options_.sound_device.empty() ? nullptr
                                               : create_playback_worker(options_.sound_device)),
+      pcm_voice_({.cancels_echo = capture_ != nullptr}, callbacks_.send_frame),
       frame_timer_(loop_, [this](TimePoint now) { process_frame(now); }),
       thread_(loop_) {}
 
 void VoiceEngine::start_call(CallId call_id) {
+  pcm_voice_.start_call(call_id);
   loop_.post([this, call_id] { open_call(call_id); });
 }
 
 void VoiceEngine::stop_call(CallId call_id) {
+  pcm_voice_.stop_call(call_id);
   loop_.post([this, call_id] {
     if (call_ && call_->id == call_id) {
       call_.reset();
@@ -58,19 +61,11 @@ void VoiceEngine::stop_call(CallId call_id) {
 }
 
 void VoiceEngine::set_frame_size_max(CallId call_id, std::size_t size) {
-  loop_.post([this, call_id, size] {
-    if (call_ && call_->id == call_id) {
-      call_->encoder.set_frame_size_max(size);
-    }
-  });
+  pcm_voice_.set_frame_size_max(call_id, size);
 }
 
 void VoiceEngine::receive_frame(CallId call_id, std::uint32_t sequence, Bytes frame) {
-  loop_.post([this, call_id, sequence, frame = std::move(frame)]() mutable {
-    if (call_ && call_->id == call_id) {
-      call_->jitter_buffer.insert_frame(sequence, std::move(frame));
-    }
-  });
+  pcm_voice_.receive_frame(call_id, sequence, std::move(frame));
 }
 
 void VoiceEngine::open_call(CallId call_id) {
@@ -88,9 +83,10 @@ void VoiceEngine::process_frame(TimePoint now) {
   if (call.input_file && !try_action([&] { captured = call.input_file->read_frame(); })) {
     call.input_file.reset();
   }
-  callbacks_.send_frame(call.id, call.encoder.encode_frame(captured));
+  pcm_voice_.write_captured_frame(call.id, captured);
 
-  const PcmFrame received = call.decoder.decode_frame(call.jitter_buffer.pop_frame());
+  PcmFrame received{};
+  pcm_voice_.read_playback_frame(call.id, received);
   exchange_frame(playback_.get(), received);
   call.is_recording = call.is_recording && try_action([&] { recording_->write_frame(received); });
   call.next_frame_time =

@@ -3,17 +3,16 @@
 #include <functional>
 #include <optional>
 
-#include "audio/codec.hpp"
 #include "audio/device_worker.hpp"
-#include "audio/jitter_buffer.hpp"
+#include "audio/pcm_voice.hpp"
 #include "cedarline/client.hpp"
 #include "runtime/loop_thread.hpp"
 
 namespace cedarline::audio {
 
-/// Captures, encodes, decodes and plays the audio of one call at a time, on its own thread, so
-/// that a slow device or disk never delays the protocol. Its functions are thread-safe.
-class VoiceEngine {
+/// Drives a PcmVoice from a sound device and WAV files, on its own thread, so that a slow device or
+/// disk never delays the protocol.
+class VoiceEngine final : public Voice {
  public:
   /// Both are called on the engine's thread.
   struct Callbacks {
@@ -24,10 +23,10 @@ class VoiceEngine {
   /// Throws InputError if a file cannot be opened. The sound device is open only during a call.
   VoiceEngine(AudioOptions options, Callbacks callbacks);
 
-  void start_call(CallId call_id);
-  void stop_call(CallId call_id);
-  void set_frame_size_max(CallId call_id, std::size_t size);
-  void receive_frame(CallId call_id, std::uint32_t sequence, Bytes frame);
+  void start_call(CallId call_id) override;
+  void stop_call(CallId call_id) override;
+  void set_frame_size_max(CallId call_id, std::size_t size) override;
+  void receive_frame(CallId call_id, std::uint32_t sequence, Bytes frame) override;
 
  private:
   struct Call {
@@ -36,9 +35,6 @@ class VoiceEngine {
     bool is_recording = false;
     TimePoint next_frame_time;
     std::unique_ptr<Source> input_file;
-    Encoder encoder;
-    Decoder decoder;
-    JitterBuffer jitter_buffer;
   };
 
   void open_call(CallId call_id);
@@ -54,6 +50,7 @@ class VoiceEngine {
   /// Each is null unless the options ask for it.
   std::unique_ptr<DeviceWorker> capture_;
   std::unique_ptr<DeviceWorker> playback_;
+  PcmVoice pcm_voice_;
   std::optional<Call> call_;
   runtime::EventLoop loop_;
   runtime::Timer frame_timer_;

@@ -9,6 +9,7 @@
 
 #include <gmock/gmock.h>
 
+#include "audio/codec.hpp"
 #include "audio/sound_device.hpp"
 #include "audio/voice_engine.hpp"
 #include "audio/wav_file.hpp"
