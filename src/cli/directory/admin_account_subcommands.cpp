@@ -35,6 +35,7 @@ AdminOutput describe_account(const proto::AccountDescription& account) {
           {"login_epoch", account.login_epoch()},
           {"chosen_presence",
            presence != Presence::offline ? AdminOutput(to_string(presence)) : AdminOutput()},
+          {"call_policy", account.blocks_strangers() ? "contacts" : "anyone"},
           {"contact_count", account.contact_count()},
           {"blocked_count", account.blocked_count()},
           {"token_expires", account.token_expiry_time() != 0
@@ -48,6 +49,19 @@ std::vector<std::string> sort_names(const google::protobuf::RepeatedPtrField<std
   return names;
 }
 
+/// The latest comes first.
+AdminOutput describe_inbox(const proto::InboxPage& page) {
+  constexpr std::array reasons{"offline", "busy", "no_answer"};
+  AdminOutput entries = AdminOutput::array();
+  for (const proto::InboxEntry& entry : page.entries() | std::views::reverse) {
+    entries.push_back({{"user", entry.user_name()}, {"time", format_unix_time(entry.unix_time())}});
+    if (entry.kind() != proto::CONTACT_REQUEST) {
+      entries.back()["reason"] = reasons.at(entry.kind());
+    }
+  }
+  return entries;
+}
+
 AdminOutput describe_response(const proto::AdminResponse& response) {
   const proto::AuditRecord& record = response.records().at(0);
   if (!response.has_account()) {
@@ -57,6 +71,8 @@ AdminOutput describe_response(const proto::AdminResponse& response) {
   if (record.operation().has_export_account()) {
     output["contacts"] = sort_names(response.account().contacts());
     output["blocked_users"] = sort_names(response.account().blocked_users());
+    output["missed_calls"] = describe_inbox(response.account().missed_calls());
+    output["contact_requests"] = describe_inbox(response.account().contact_requests());
   }
   return output;
 }

@@ -6,6 +6,7 @@
 #include "crypto/user_name.hpp"
 #include "directory/core/contact_table.hpp"
 #include "directory/core/stored_message.hpp"
+#include "protocol/directory/inbox.hpp"
 #include "wire/protobuf.hpp"
 
 namespace cedarline::directory {
@@ -58,7 +59,9 @@ Account decode_account(ByteView value) {
 }  // namespace
 
 static_assert(user_name_size_max <= UINT8_MAX && display_name_size_max <= UINT8_MAX);
-static_assert(std::max(contacts_max, blocked_users_max) <= UINT16_MAX);
+static_assert(std::max(contacts_max, blocked_users_max) < UINT16_MAX);
+
+bool Account::blocks_strangers() const { return has_blocked(get_strangers_id()); }
 
 void Account::advance_presence_key(std::uint32_t offset) {
   const std::uint32_t step = attributes.grant_key_version() == offset + presence_key_version
@@ -187,7 +190,9 @@ std::optional<ListPage> AccountStore::find_page(UserId user, const ListRange& ra
     index->fill_summaries(user, page->entries);
   }
   for (auto& [listed, summary] : page->entries) {
-    if (const auto account = summary ? std::nullopt : find_record(listed)) {
+    if (listed == get_strangers_id()) {
+      summary = AccountSummary{.name = std::string(strangers_name)};
+    } else if (const auto account = summary ? std::nullopt : find_record(listed)) {
       summary = account->summarize_for(user);
     }
   }
@@ -200,6 +205,17 @@ bool AccountStore::has_blocked(UserId user, UserId other_user) const {
   }
   const auto account = find_account(user);
   return account && account->has_blocked(other_user);
+}
+
+bool AccountStore::refuses_calls(UserId user, UserId caller) const {
+  if (const auto blocks_strangers = contact_table_->find_is_blocked(user, get_strangers_id())) {
+    return *blocks_strangers ? !grants_access(user, caller) : has_blocked(user, caller);
+  }
+  const Account account = find_account(user).value_or(Account());
+  return account.blocks_strangers()
+             ? !account.grants_access(caller) ||
+                   is_contact_void(caller, account.attributes.checked_deletion_count())
+             : account.has_blocked(caller);
 }
 
 bool AccountStore::grants_access(UserId user, UserId other_user) const {
@@ -216,6 +232,14 @@ std::string AccountStore::find_name(UserId user) const {
     return std::move(summary->name);
   }
   return find_record(user).value_or(Account()).name;
+}
+
+std::string AccountStore::find_display_name(UserId user, UserId reader) const {
+  if (auto display_name = contact_table_->find_display_name(user)) {
+    return has_blocked(user, reader) ? "" : std::move(*display_name);
+  }
+  const auto account = find_account(user);
+  return account && !account->has_blocked(reader) ? account->display_name : "";
 }
 
 void AccountStore::record_deletion(UserId user) {

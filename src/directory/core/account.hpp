@@ -92,13 +92,16 @@ struct Account {
   /// See VersionOffsets.
   std::uint32_t version_offset = 0;
   std::vector<UserId> contacts;  ///< Sorted.
-  std::vector<UserId> blocked;   ///< Sorted.
+  std::vector<UserId> blocked;   ///< Sorted. It may hold get_strangers_id.
   /// Every further field belongs here.
   proto::AccountAttributes attributes;
 
   bool has_contact(UserId user) const { return std::ranges::binary_search(contacts, user); }
   bool has_blocked(UserId user) const { return std::ranges::binary_search(blocked, user); }
   bool grants_access(UserId user) const { return has_contact(user) && !has_blocked(user); }
+  /// Returns whether the call policy is `contacts`.
+  bool blocks_strangers() const;
+  std::size_t count_blocked_users() const { return blocked.size() - (blocks_strangers() ? 1 : 0); }
   AccountSummary summarize_for(UserId reader) const {
     return {name,
             list_version,
@@ -147,13 +150,18 @@ class AccountStore {
   /// An entry has no summary if it has no account.
   std::optional<ListPage> find_page(UserId user, const ListRange& range) const;
   bool has_blocked(UserId user, UserId other_user) const;
+  /// Returns whether a block or the call policy of `user` excludes `caller`.
+  bool refuses_calls(UserId user, UserId caller) const;
   /// Returns whether `user` lists `other_user` as a contact, and has not blocked it.
   bool grants_access(UserId user, UserId other_user) const;
   /// Returns "" if `user` has no record.
   std::string find_name(UserId user) const;
+  /// Returns "" if `user` has no account, or has blocked `reader`.
+  std::string find_display_name(UserId user, UserId reader) const;
   void put_account(UserId user, const Account& account);
 
   void record_deletion(UserId user);
+  std::uint32_t get_deletion_count() const { return deletion_count_; }
   bool is_deleted(UserId user) const { return was_deleted(user) && !find_account(user); }
   bool was_deleted(UserId user) const { return is_contact_void(user, 0); }
   bool is_contact_void(UserId contact, std::uint32_t checked_deletion_count) const;

@@ -226,6 +226,7 @@ std::uint32_t AccountLifecycle::delete_account(UserId user, const Account& accou
   // The directory gives out no key from before the latest grant.
   record.advance_presence_key(record.version_offset);
   record.attributes.set_is_deleted(true);
+  record.attributes.set_deletion_time(unix_time);
   record.attributes.set_deleting_session_id(session_id);
   *record.attributes.mutable_tokens() = account.attributes.tokens();
   accounts_.record_deletion(user);

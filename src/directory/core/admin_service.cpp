@@ -4,6 +4,7 @@
 
 #include "crypto/user_name.hpp"
 #include "directory/core/revocation.hpp"
+#include "protocol/directory/inbox.hpp"
 
 namespace cedarline::directory {
 namespace {
@@ -25,8 +26,18 @@ void add_names(const AccountStore& accounts, const Account& account,
     description.add_contacts(accounts.find_name(contact));
   }
   for (const UserId blocked : account.blocked) {
-    description.add_blocked_users(accounts.find_name(blocked));
+    if (blocked != get_strangers_id()) {
+      description.add_blocked_users(accounts.find_name(blocked));
+    }
   }
+}
+
+void add_inbox(const InboxStore& inboxes, UserId user, proto::AccountDescription& description) {
+  proto::InboxQuery query;
+  query.set_filter(proto::InboxQuery::MISSED_CALLS);
+  *description.mutable_missed_calls() = inboxes.read_page(user, query);
+  query.set_filter(proto::InboxQuery::CONTACT_REQUESTS);
+  *description.mutable_contact_requests() = inboxes.read_page(user, query);
 }
 
 proto::AdminResponse describe_account(const ReplicatedState& state, const Operation& operation) {
@@ -44,7 +55,8 @@ proto::AdminResponse describe_account(const ReplicatedState& state, const Operat
   description.set_has_password(account->password_verifier != PasswordVerifier{});
   description.set_chosen_presence(account->attributes.chosen_presence());
   description.set_contact_count(account->contacts.size());
-  description.set_blocked_count(account->blocked.size());
+  description.set_blocked_count(account->count_blocked_users());
+  description.set_blocks_strangers(account->blocks_strangers());
   description.set_token_expiry_time(account->attributes.tokens().issued_token_expiry());
   if (const SessionRow* row =
           state.get_sessions().find_row(crypto::derive_user_id(account->name))) {
@@ -53,6 +65,7 @@ proto::AdminResponse describe_account(const ReplicatedState& state, const Operat
   }
   if (operation.has_export_account()) {
     add_names(accounts, *account, description);
+    add_inbox(state.get_inboxes(), crypto::derive_user_id(account->name), description);
   }
   return response;
 }

@@ -4,6 +4,7 @@
 
 #include "crypto/key_chain.hpp"
 #include "crypto/user_name.hpp"
+#include "protocol/directory/inbox.hpp"
 
 namespace cedarline::directory {
 
@@ -98,14 +99,17 @@ std::optional<proto::Response> ContactQueries::get_change_results(
   response.set_blocked_count(account.blocked.size());
   for (int index = 0; index < changes.changes_size(); ++index) {
     const proto::ListChange& change = changes.changes(index);
+    proto::Access& access = *response.add_contacts();
+    if (change.user_name() == strangers_name) {
+      continue;
+    }
     const UserId target = crypto::derive_user_id(change.user_name());
     const auto other_account = accounts_.find_summary(change.user_name(), user_);
-    proto::Access& access = *response.add_contacts();
     // The state is that after the last change, so the later removals are taken back.
     bool is_listed =
         change.is_block_list() ? account.has_blocked(target) : account.has_contact(target);
     std::size_t list_size =
-        change.is_block_list() ? account.blocked.size() : account.contacts.size();
+        change.is_block_list() ? account.count_blocked_users() : account.contacts.size();
     for (const proto::ListChange& later : changes.changes() | std::views::drop(index + 1)) {
       if (later.is_removal() && later.is_block_list() == change.is_block_list()) {
         is_listed |= later.user_name() == change.user_name();
@@ -121,6 +125,8 @@ std::optional<proto::Response> ContactQueries::get_change_results(
           target, *other_account,
           account.has_contact(target) &&
               !accounts_.is_contact_void(target, account.attributes.checked_deletion_count()));
+      access.set_is_request_limited(access.presence_key().empty() &&
+                                    (account.attributes.limited_request_mask() >> index & 1) != 0);
     }
   }
   return response;

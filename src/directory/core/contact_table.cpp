@@ -29,9 +29,10 @@ struct [[gnu::packed]] RecordHeader {
   std::uint8_t purge_count;
   std::uint8_t grant_key_step;
   std::uint8_t name_size;
+  std::uint8_t display_name_size;
 
   std::size_t get_list_offset() const {
-    return (sizeof(RecordHeader) + name_size + sizeof(Word) - 1) / sizeof(Word);
+    return (sizeof(RecordHeader) + name_size + display_name_size + sizeof(Word) - 1) / sizeof(Word);
   }
   std::size_t count_words() const { return get_list_offset() + blocked_count + contact_count; }
 };
@@ -76,6 +77,10 @@ class RecordView {
             .checked_deletion_count = header_.checked_deletion_count,
             .purge_count = header_.purge_count};
   }
+  std::string get_display_name() const {
+    return {reinterpret_cast<const char*>(words_) + sizeof(header_) + header_.name_size,
+            header_.display_name_size};
+  }
   std::uint32_t get_checked_deletion_count() const { return header_.checked_deletion_count; }
 
  private:
@@ -115,10 +120,12 @@ ContactTable::Record ContactTable::encode_record(const Account& account) {
       .checked_deletion_count = account.attributes.checked_deletion_count(),
       .purge_count = static_cast<std::uint8_t>(account.attributes.purge_count()),
       .grant_key_step = static_cast<std::uint8_t>(account.attributes.grant_key_step()),
-      .name_size = static_cast<std::uint8_t>(account.name.size())};
+      .name_size = static_cast<std::uint8_t>(account.name.size()),
+      .display_name_size = static_cast<std::uint8_t>(account.display_name.size())};
   Record record(new Word[header.count_words()]);
   std::memcpy(record.get(), &header, sizeof(header));
-  std::ranges::copy(account.name, reinterpret_cast<char*>(record.get()) + sizeof(header));
+  char* names = reinterpret_cast<char*>(record.get()) + sizeof(header);
+  std::ranges::copy(account.display_name, std::ranges::copy(account.name, names).out);
   std::size_t offset = header.get_list_offset();
   for (const std::vector<UserId>* list : {&account.blocked, &account.contacts}) {
     for (const UserId user : *list) {
@@ -198,6 +205,12 @@ std::optional<bool> ContactTable::find_is_blocked(UserId user, UserId other_user
   const auto blocked = RecordView(record).get_blocked();
   return !blocked.empty() &&
          contains_row(blocked, other_user, find_row_index(other_user).value_or(no_row));
+}
+
+std::optional<std::string> ContactTable::find_display_name(UserId user) const {
+  const std::shared_lock lock(mutex_);
+  const Word* record = find_record(user);
+  return record != nullptr ? std::optional(RecordView(record).get_display_name()) : std::nullopt;
 }
 
 std::optional<bool> ContactTable::find_has_contact(

@@ -30,6 +30,7 @@ class ContactTable {
   std::optional<AccountSummary> find_summary(UserId user, UserId reader) const;
   std::optional<ListPage> find_page(UserId user, const ListRange& range) const;
   std::optional<bool> find_is_blocked(UserId user, UserId other_user) const;
+  std::optional<std::string> find_display_name(UserId user) const;
   /// `matches` takes a contact and the owner's checked_deletion_count.
   std::optional<bool> find_has_contact(
       UserId user, const std::function<bool(UserId, std::uint32_t)>& matches) const;
@@ -38,7 +39,7 @@ class ContactTable {
 
  private:
   using RowIndex = std::uint32_t;
-  /// A RecordHeader, the name, the blocked users and the contacts, in one allocation.
+  /// A RecordHeader, the two names, the blocked users and the contacts, in one allocation.
   using Record = std::unique_ptr<RowIndex[]>;  // NOLINT(*-avoid-c-arrays)
 
   struct Row {

@@ -1,5 +1,6 @@
 #include "directory/core/front_end.hpp"
 
+#include "directory/core/inbox_requests.hpp"
 #include "protocol/directory/network_request.hpp"
 
 namespace cedarline::directory {
@@ -10,8 +11,16 @@ constexpr Duration queue_delay_max = 2s;
 /// Bounds the memory of the arrival queue to about 100 MB.
 constexpr std::size_t arrival_queue_size_max = 200'000;
 
-bool is_later_page(const proto::PageRequest& page) {
-  return page.offset() > 0 || page.is_block_list();
+/// Returns whether `request` continues a read that has been admitted.
+bool is_later_page(const proto::SessionRequest& request) {
+  return request.get_page().offset() > 0 || request.get_page().is_block_list() ||
+         request.has_get_display_names();
+}
+
+/// Returns whether `request` yields to sign-ins.
+bool is_sheddable(const proto::SessionRequest& request) {
+  return request.has_get_page() || request.has_get_access() || request.has_read_inbox() ||
+         request.has_get_display_names() || request.has_report_missed_calls();
 }
 
 /// Replaces the device's id with the one that the session's resume gives it.
@@ -230,9 +239,11 @@ void FrontEnd::handle_session_request(TimePoint now, Input& input) {
   } else if (request->has_report_role() && !has_valid_cookie(now, input)) {
     // Other peers will send to this address.
     send_cookie(now, requester);
-  } else if ((request->has_get_page() || request->has_get_access()) && policy_.booked_retries &&
-             !core_.admission.try_admit_list_read(now, socket_queue_.delay.value_or(0s),
-                                                  is_later_page(request->get_page()))) {
+  } else if (is_sheddable(*request) && policy_.booked_retries &&
+             ((is_deferrable(*request) &&
+               !has_idle_capacity(now, core_.admission, core_.proposer)) ||
+              !core_.admission.try_admit_list_read(now, socket_queue_.delay.value_or(0s),
+                                                   is_later_page(*request)))) {
     sender_.send_refusal(requester, sampling_random_.draw_duration(1s, 10s), {});
   } else {
     PendingSessionRequest pending{requester, session, std::move(*request)};

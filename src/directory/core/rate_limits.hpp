@@ -64,6 +64,8 @@ struct SessionLimiters {
   /// exhausts the user's limits. The burst holds several reads of the longest lists.
   KeyedRateLimiter requests{{.units_per_second = 1000, .burst_units = 5000}};
   KeyedRateLimiter locations{{.units_per_second = 10, .burst_units = 50}};
+  /// Reports of missed calls, and reads of the unread entries.
+  KeyedRateLimiter inbox_updates{{.units_per_second = 2, .burst_units = 200}};
   /// Per source address: the part of `write_work` that long lists cause.
   KeyedRateLimiter list_work{{.units_per_second = 5000, .burst_units = 25'000}};
   /// By Authority::compute_guess_id. A copy of a guess that has been charged is free.

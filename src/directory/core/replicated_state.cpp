@@ -4,6 +4,7 @@
 
 #include "crypto/user_name.hpp"
 #include "directory/core/store_format.hpp"
+#include "protocol/directory/inbox.hpp"
 
 namespace cedarline::directory {
 namespace {
@@ -192,11 +193,13 @@ void ReplicatedState::apply_sign_in(const SignInCommand& command, std::uint8_t p
   }
   const SessionRow* stored = sessions_.find_row(command.user);
   // An account cannot change before it has a row, so the command's flag is current.
-  SessionRow row = stored != nullptr
-                       ? *stored
-                       : SessionRow{.user = command.user,
-                                    .list_version = initial_list_version,
-                                    .has_blocked_users = command.has_blocked_users ? 1U : 0U};
+  SessionRow row =
+      stored != nullptr
+          ? *stored
+          : SessionRow{.user = command.user,
+                       .list_version = initial_list_version,
+                       .has_unread_inbox = inboxes_.has_unread_entries(command.user) ? 1U : 0U,
+                       .has_blocked_users = command.has_blocked_users ? 1U : 0U};
   if (row.session_id == command.session_id) {
     apply_repeated_sign_in(row, command);
     return;
@@ -321,7 +324,8 @@ void ReplicatedState::apply_session_command(TimePoint now, UserId user,
     case proto::Command::kRecordPermit:
       permits_.record_permit(now, user);
       // A callee asks about a blocked caller during its call, too.
-      if (row.has_blocked_users != 0 && accounts_.has_blocked(user, UserId{command.call_party()})) {
+      if (row.has_blocked_users != 0 &&
+          accounts_.refuses_calls(user, UserId{command.call_party()})) {
         break;
       }
       [[fallthrough]];
@@ -345,6 +349,12 @@ void ReplicatedState::apply_session_command(TimePoint now, UserId user,
         sessions_.put_row(row);
         lifecycle_.apply_deletion(user, row.session_id, command.delete_account());
       }
+      return;
+    case proto::Command::kReportMissedCalls:
+      inboxes_.apply_reports(user, command.report_missed_calls(), command.unix_time());
+      return;
+    case proto::Command::kMarkInboxRead:
+      inboxes_.mark_as_read(user, command.mark_inbox_read());
       return;
     case proto::Command::kPurgeContacts:
       if (auto account = accounts_.find_account(user)) {
@@ -439,7 +449,9 @@ std::uint32_t ReplicatedState::revoke_login(UserId user, const Account& account)
   row.has_blocked_users = account.blocked.empty() ? 0 : 1;
   if (account.attributes.is_deleted()) {
     login_times_.erase_date(user);
+    inboxes_.erase_inbox(user);
   }
+  row.has_unread_inbox = inboxes_.has_unread_entries(user) ? 1 : 0;
   if (replaced.session_id != 0) {
     takeovers_.record_takeover(sessions_, replaced, row, std::nullopt, /*has_certificate=*/true);
   } else if (stored != nullptr && pool_.get_supernode_count() > 0) {
@@ -533,6 +545,7 @@ void ReplicatedState::apply_write(SessionRow& row, const proto::Command& command
     account.advance_presence_key(std::max(account.version_offset, version_offsets_.minimum));
   }
   is_changed |= account.list_version != old_list_version;
+  is_changed |= inboxes_.apply_write(row.user, account, command);
   if (command.has_update_profile() && account.display_name != command.update_profile()) {
     account.display_name = command.update_profile();
     is_changed = true;
@@ -563,8 +576,10 @@ bool ReplicatedState::apply_list_change(Account& account, const proto::ListChang
       change.is_removal() != change.is_block_list() && account.has_contact(target);
   if (change.is_removal()) {
     list.erase(position);
-  } else if (list.size() < (change.is_block_list() ? blocked_users_max : contacts_max) &&
-             accounts_.find_summary(change.user_name(), target)) {
+  } else if (change.user_name() == strangers_name ||
+             ((change.is_block_list() ? account.count_blocked_users() < blocked_users_max
+                                      : list.size() < contacts_max) &&
+              accounts_.find_summary(change.user_name(), target))) {
     list.insert(position, target);
   } else {
     return false;

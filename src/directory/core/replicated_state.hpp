@@ -8,6 +8,7 @@
 #include "directory/core/account.hpp"
 #include "directory/core/administration.hpp"
 #include "directory/core/epoch_floor.hpp"
+#include "directory/core/inbox_store.hpp"
 #include "directory/core/lease_timers.hpp"
 #include "directory/core/log_clock.hpp"
 #include "directory/core/login_times.hpp"
@@ -51,6 +52,7 @@ class ReplicatedState {
   }
   const AccountStore& get_accounts() const { return accounts_; }
   const SessionTable& get_sessions() const { return sessions_; }
+  const InboxStore& get_inboxes() const { return inboxes_; }
   const PermitTable& get_permits() const { return permits_; }
   const SupernodePool& get_pool() const { return pool_; }
   const LoginTimes& get_login_times() const { return login_times_; }
@@ -121,6 +123,7 @@ class ReplicatedState {
   Revision revision_;
   AccountStore accounts_;
   SessionTable sessions_;
+  InboxStore inboxes_{store_, accounts_, sessions_};
   PermitTable permits_;
   SupernodePool pool_;
   LoginTimes login_times_;

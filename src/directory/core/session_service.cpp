@@ -3,6 +3,7 @@
 #include "base/epoch.hpp"
 #include "crypto/user_name.hpp"
 #include "directory/core/contact_queries.hpp"
+#include "directory/core/inbox_requests.hpp"
 #include "directory/core/revocation.hpp"
 
 namespace cedarline::directory {
@@ -112,6 +113,9 @@ const KeyedRateLimiter* SessionService::apply_rate_limits(TimePoint now,
   }
   if (pending.request.has_get_location() && !limiters_.locations.try_consume(now, key)) {
     return &limiters_.locations;
+  }
+  if (is_deferrable(pending.request) && !limiters_.inbox_updates.try_consume(now, key)) {
+    return &limiters_.inbox_updates;
   }
   return nullptr;
 }
@@ -282,6 +286,7 @@ proto::Command SessionService::build_command(TimePoint now,
     default:
       break;
   }
+  build_inbox_command(request, context_.host, command);
   return command;
 }
 
@@ -459,6 +464,7 @@ SessionService::Outcome SessionService::evaluate_request(TimePoint now,
         }
       }
       describe_last_loss(context_.state.get_version_offsets(), response);
+      response.set_has_unread_inbox(row.has_unread_inbox != 0);
       if (const SessionRow* party =
               context_.state.get_sessions().find_row(UserId{request.validate_session()})) {
         response.set_epoch(to_underlying(party->get_epoch()));
@@ -479,6 +485,10 @@ SessionService::Outcome SessionService::evaluate_request(TimePoint now,
     case Request::kGetAccess:
       return require_account(
           load_lists().get_access(UserId{request.get_access()}, request.access_key_version()));
+    case Request::kReadInbox:
+      return answer_inbox_query(context_.state, row.user, request.read_inbox());
+    case Request::kGetDisplayNames:
+      return answer_display_name_query(accounts, row.user, request.get_display_names());
     case Request::kGetProfile: {
       const auto account = accounts.find_account(row.user);
       if (!account) {
@@ -554,13 +564,16 @@ proto::Response SessionService::evaluate_permit(const SessionRow& callee,
   } else {
     response.set_verdict(proto::GRANTED);
     ++context_.statistics.permit_count;
+    if (request.needs_display_name()) {
+      response.set_display_name(context_.state.get_accounts().find_display_name(caller->user, {}));
+    }
   }
   return response;
 }
 
 bool SessionService::has_blocked(const SessionRow& callee, UserId caller) const {
   return callee.has_blocked_users != 0 &&
-         context_.state.get_accounts().has_blocked(callee.user, caller);
+         context_.state.get_accounts().refuses_calls(callee.user, caller);
 }
 
 SessionService::Outcome SessionService::find_location(UserId caller, UserId user) const {
@@ -580,7 +593,7 @@ SessionService::Outcome SessionService::find_location(UserId caller, UserId user
     }
   } else if (!context_.state.get_accounts().find_account(user)) {
     return tl::unexpected(Failure{ErrorCode::unknown_user});
-  } else if (context_.state.get_accounts().has_blocked(user, caller)) {
+  } else if (context_.state.get_accounts().refuses_calls(user, caller)) {
     // An imported account has no session row until its first sign-in.
     response.set_verdict(proto::CALLER_BLOCKED);
   }

@@ -39,7 +39,9 @@ struct alignas(64) SessionRow {
   /// Of the session's last applied write.
   std::uint32_t write_sequence = 0;
   /// A copy of Account::list_version.
-  std::uint32_t list_version : 28 = 0;
+  std::uint32_t list_version : 27 = 0;
+  /// See InboxStore.
+  std::uint32_t has_unread_inbox : 1 = 0;
   /// A copy of AccountAttributes::chosen_presence.
   std::uint32_t chosen_presence : 3 = 0;
   /// Whether Account::blocked has entries. If not, a ring permit reads nothing from the store.

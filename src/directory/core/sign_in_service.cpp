@@ -422,7 +422,8 @@ void SignInService::send_grants(std::span<const GrantedSignIn> granted) {
                       .supernode_count = supernode_count,
                       .supernodes = decode_hint(row.hint),
                       .key_id = generation.id,
-                      .chosen_presence = static_cast<Presence>(row.chosen_presence)};
+                      .chosen_presence = static_cast<Presence>(row.chosen_presence),
+                      .has_unread_inbox = row.has_unread_inbox != 0};
     extend_sample(grant.supernodes, sign_in->supernodes);
     if (const auto id = sign_in->new_device_id) {
       grant.device = {*id, context_.authority.derive_device_secret(generation, {row.user, *id})};

@@ -26,6 +26,7 @@ enum class KeyPrefix : std::uint8_t {
   clock_era = 'g',
   audit_request = 'i',
   login_time = 'l',
+  inbox = 'm',
   fence = 'n',
   pool_snapshot = 'p',
   session_record = queue_key_prefix,

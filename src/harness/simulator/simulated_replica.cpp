@@ -70,6 +70,7 @@ void SimulatedReplica::finish_window(TimePoint now) {
 void SimulatedReplica::start_directory(TimePoint now) {
   now_ = now;
   recovery_end_time_ = no_deadline;
+  config_.host.read_unix_time = [this] { return now_.time_since_epoch() / 1s; };
   directory_.emplace(
       to_local_time(now), config_,
       directory::DirectoryEnvironment{*this, random_, get_model_suite(), *this, store_});

@@ -83,10 +83,12 @@ struct SignInGrant {
   Presence chosen_presence = Presence::offline;
   /// Of the session that stored chosen_presence. 0 for a resume, unless that is `invisible`.
   Epoch presence_epoch{};
+  /// The account has missed calls or contact requests that no device has reported as events.
+  bool has_unread_inbox = false;
 };
 
 inline constexpr std::size_t grant_reply_size_max =
-    3 + crypto::certificate_size_max + 2 * sizeof(Credential) + 5 * sizeof(std::uint32_t) +
+    4 + crypto::certificate_size_max + 2 * sizeof(Credential) + 5 * sizeof(std::uint32_t) +
     2 * sizeof(Epoch) + sample_size_max * wire::address_size;
 
 struct Failure {

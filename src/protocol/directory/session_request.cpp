@@ -1,7 +1,10 @@
 #include "protocol/directory/session_request.hpp"
 
+#include <functional>
+
 #include "crypto/user_name.hpp"
 #include "protocol/directory/evidence.hpp"
+#include "protocol/directory/inbox.hpp"
 #include "protocol/directory/password.hpp"
 #include "protocol/directory/plaintext.hpp"
 #include "protocol/directory/takeover_notice.hpp"
@@ -16,29 +19,46 @@ using Request = proto::SessionRequest;
 constexpr std::size_t access_size_max = 34;
 /// Two varints with their tags.
 constexpr std::size_t loss_cut_size_max = 12;
-/// Holds a display name, or two samples of addresses.
+/// Holds a display name with a permit, or two samples of addresses.
 constexpr std::size_t medium_reply_size_max = 168;
 /// An audit order, the listings and the eviction.
 constexpr std::size_t evidence_size_max = 26 + listing_queries_max;
+
+bool is_list_change_valid(UserId user, const proto::ListChange& change) {
+  return (change.is_block_list() && change.user_name() == strangers_name) ||
+         (crypto::normalize_user_name(change.user_name()) == change.user_name() &&
+          crypto::derive_user_id(change.user_name()) != user);
+}
+
+bool is_report_valid(UserId user, const proto::MissedCallReport& report) {
+  return UserId{report.other_user()} != user && report.reason() >= proto::CALLEE_OFFLINE &&
+         report.reason() <= proto::NO_ANSWER && report.age_seconds() <= report_age_max.count();
+}
 
 }  // namespace
 
 bool is_write(const Request& request) {
   return request.has_change_lists() || request.has_update_profile() ||
          request.has_change_password() || request.has_replace_presence_key() ||
-         request.has_delete_account();
+         request.has_delete_account() || request.has_clear_missed_calls() ||
+         request.has_reject_request();
 }
 
 bool is_served_before_grant(const Request& request) {
   return request.has_get_permit() || request.has_get_location() || request.has_get_supernodes() ||
          request.has_report_role() || request.has_validate_session() || request.has_get_access() ||
-         request.has_sign_out();
+         request.has_sign_out() || request.has_report_missed_calls();
 }
 
 std::size_t get_reply_size_max(const Request& request) {
   switch (request.operation_case()) {
     case Request::kGetPage:
+    case Request::kReadInbox:
+    case Request::kGetDisplayNames:
       return reply_plaintext_size_max;
+    case Request::kGetPermit:
+      return request.get_permit().needs_display_name() ? medium_reply_size_max
+                                                       : short_reply_size_max;
     case Request::kChangeLists:
       return short_reply_size_max + access_size_max * request.change_lists().changes_size();
     case Request::kValidateSession:
@@ -62,10 +82,14 @@ bool is_session_request_valid(UserId user, const Request& request) {
   switch (request.operation_case()) {
     case Request::kChangeLists:
       return std::cmp_less_equal(request.change_lists().changes_size(), changes_per_write_max) &&
-             std::ranges::all_of(request.change_lists().changes(), [&](const auto& change) {
-               return crypto::normalize_user_name(change.user_name()) == change.user_name() &&
-                      crypto::derive_user_id(change.user_name()) != user;
-             });
+             std::ranges::all_of(request.change_lists().changes(),
+                                 std::bind_front(is_list_change_valid, user));
+    case Request::kReportMissedCalls:
+      return request.report_missed_calls().reports_size() <= reports_per_request_max &&
+             std::ranges::all_of(request.report_missed_calls().reports(),
+                                 std::bind_front(is_report_valid, user));
+    case Request::kGetDisplayNames:
+      return request.get_display_names().users_size() <= display_names_per_query_max;
     case Request::kUpdateProfile:
       return request.update_profile().size() <= display_name_size_max;
     case Request::kChangePassword:

@@ -1,0 +1,186 @@
+#include "directory/core/inbox_store.hpp"
+
+#include "base/random.hpp"
+#include "directory/core/stored_message.hpp"
+#include "protocol/directory/inbox.hpp"
+
+namespace cedarline::directory {
+namespace {
+
+using Query = proto::InboxQuery;
+
+/// Enough to recognize the second report of every call that the list can hold.
+constexpr int dial_ids_max = 128;
+/// InboxPage::next_number with its tag.
+constexpr std::size_t next_number_size_max = 11;
+
+StoreKey encode_inbox_key(UserId user) {
+  return encode_store_key(KeyPrefix::inbox, to_underlying(user));
+}
+
+std::vector<const proto::StoredEntry*> select_entries(const proto::StoredInbox& inbox,
+                                                      Query::Filter filter,
+                                                      std::uint64_t after_number) {
+  std::vector<const proto::StoredEntry*> entries;
+  const auto add_entries = [&](const auto& list) {
+    for (const proto::StoredEntry& entry : list) {
+      if (entry.number() > after_number && entry.state() == proto::StoredEntry::OPEN) {
+        entries.push_back(&entry);
+      }
+    }
+  };
+  if (filter != Query::CONTACT_REQUESTS) {
+    add_entries(inbox.missed_calls());
+  }
+  if (filter != Query::MISSED_CALLS) {
+    add_entries(inbox.requests());
+  }
+  std::ranges::sort(entries, {}, &proto::StoredEntry::number);
+  return entries;
+}
+
+}  // namespace
+
+proto::StoredInbox InboxStore::load_inbox(UserId user) const {
+  auto inbox = find_message<proto::StoredInbox>(store_, encode_inbox_key(user), "an inbox")
+                   .value_or(proto::StoredInbox());
+  for (auto* entries : {inbox.mutable_missed_calls(), inbox.mutable_requests()}) {
+    erase_entries(*entries, [&](const proto::StoredEntry& entry) {
+      return accounts_.is_contact_void(UserId{entry.sender()}, entry.deletion_count());
+    });
+  }
+  return inbox;
+}
+
+void InboxStore::store_inbox(UserId user, const proto::StoredInbox& inbox) {
+  put_message(store_, encode_inbox_key(user), inbox);
+  const std::uint32_t is_unread = inbox.last_number() > inbox.read_number() ? 1 : 0;
+  if (const SessionRow* stored = sessions_.find_row(user);
+      stored != nullptr && stored->has_unread_inbox != is_unread) {
+    SessionRow row = *stored;
+    row.has_unread_inbox = is_unread;
+    sessions_.put_row(row);
+  }
+}
+
+void InboxStore::erase_inbox(UserId user) {
+  if (store_.get_value(encode_inbox_key(user))) {
+    store_.erase_value(encode_inbox_key(user));
+  }
+}
+
+bool InboxStore::has_unread_entries(UserId user) const {
+  const proto::StoredInbox inbox = load_inbox(user);
+  return inbox.last_number() > inbox.read_number();
+}
+
+proto::InboxPage InboxStore::read_page(UserId user, const Query& query,
+                                       std::size_t size_max) const {
+  const proto::StoredInbox inbox = load_inbox(user);
+  const bool is_unread = query.filter() == Query::UNREAD;
+  // An UNREAD query has been applied, so read_number includes its after_number.
+  std::uint64_t number = is_unread ? inbox.read_number() : query.after_number();
+  proto::InboxPage page;
+  page.set_next_number(is_unread && inbox.last_number() > number ? inbox.last_number() : 0);
+  for (const proto::StoredEntry* stored : select_entries(inbox, query.filter(), number)) {
+    proto::InboxEntry& entry = *page.add_entries();
+    entry.set_kind(stored->kind());
+    entry.set_user_name(accounts_.find_name(UserId{stored->sender()}));
+    entry.set_unix_time(stored->unix_time());
+    if (page.ByteSizeLong() + next_number_size_max > size_max) {
+      page.mutable_entries()->RemoveLast();
+      page.set_next_number(number);
+      break;
+    }
+    number = stored->number();
+  }
+  return page;
+}
+
+void InboxStore::mark_as_read(UserId user, std::uint64_t number) {
+  proto::StoredInbox inbox = load_inbox(user);
+  // A higher number is of a history that `restore` or `recover` has lost.
+  if (number > inbox.read_number() && number <= inbox.last_number()) {
+    inbox.set_read_number(number);
+    store_inbox(user, inbox);
+  }
+}
+
+proto::StoredEntry InboxStore::create_entry(proto::StoredInbox& inbox, proto::InboxEntryKind kind,
+                                            UserId sender, std::int64_t unix_time) const {
+  inbox.set_last_number(inbox.last_number() + 1);
+  proto::StoredEntry entry;
+  entry.set_number(inbox.last_number());
+  entry.set_kind(kind);
+  entry.set_sender(to_underlying(sender));
+  entry.set_unix_time(unix_time);
+  entry.set_deletion_count(accounts_.get_deletion_count());
+  return entry;
+}
+
+// For users who have signed in, and a callee who blocks nobody, it reads nothing from the store.
+bool InboxStore::accepts_missed_call(UserId callee, UserId caller, std::int64_t unix_time) const {
+  for (const UserId user : {callee, caller}) {
+    if (sessions_.find_row(user) == nullptr || accounts_.was_deleted(user)) {
+      // A queued report may be of an earlier account of that name.
+      const auto account = accounts_.find_account(user);
+      if (!account || unix_time < account->attributes.deletion_time()) {
+        return false;
+      }
+    }
+  }
+  const SessionRow* row = sessions_.find_row(callee);
+  return (row != nullptr && row->has_blocked_users == 0) ||
+         !accounts_.refuses_calls(callee, caller);
+}
+
+void InboxStore::apply_reports(UserId reporter, const proto::MissedCallReports& reports,
+                               std::int64_t unix_time) {
+  for (const proto::MissedCallReport& report : reports.reports()) {
+    const UserId other_user{report.other_user()};
+    const UserId callee = report.is_incoming() ? reporter : other_user;
+    const UserId caller = report.is_incoming() ? other_user : reporter;
+    const std::int64_t dial_time = unix_time - report.age_seconds();
+    if (!accepts_missed_call(callee, caller, dial_time)) {
+      continue;
+    }
+    proto::StoredInbox inbox = load_inbox(callee);
+    auto& dial_ids = *inbox.mutable_dial_ids();
+    const std::uint64_t dial_id = hash_integers(to_underlying(caller), report.dial_id());
+    if (std::ranges::count(std::as_const(dial_ids), dial_id) > 0) {
+      continue;
+    }
+    if (dial_ids.size() >= dial_ids_max) {
+      dial_ids.erase(dial_ids.begin());
+    }
+    dial_ids.Add(dial_id);
+    auto& calls = *inbox.mutable_missed_calls();
+    calls.Add(create_entry(inbox, report.reason(), caller, dial_time));
+    if (std::cmp_greater(calls.size(), missed_calls_max)) {
+      calls.erase(select_evicted_call(calls, std::mem_fn(&proto::StoredEntry::sender)));
+    }
+    store_inbox(callee, inbox);
+  }
+}
+
+bool InboxStore::apply_write(UserId user, Account& account, const proto::Command& command) {
+  if (command.has_clear_missed_calls()) {
+    if (proto::StoredInbox inbox = load_inbox(user); !inbox.missed_calls().empty()) {
+      inbox.clear_missed_calls();
+      store_inbox(user, inbox);
+    }
+  } else if (command.has_reject_request()) {
+    close_request(UserId{command.reject_request()}, user, proto::StoredEntry::REJECTED,
+                  command.unix_time());
+  } else if (command.has_unix_time() && !command.change_lists().changes().empty()) {
+    const auto get_state = [&attributes = account.attributes] {
+      return std::pair(attributes.request_budget_time(), attributes.limited_request_mask());
+    };
+    const auto old_state = get_state();
+    apply_list_changes(user, account, command);
+    return get_state() != old_state;
+  }
+  return false;
+}
+
+}  // namespace cedarline::directory

@@ -1,0 +1,67 @@
+// An account's inbox holds its missed calls and contact requests. Other users write it, so it is a
+// value of its own: their writes neither rewrite the account's lists nor change a version.
+//
+// Invariants:
+// - A sender's entry is void once that name has been deleted, as a contact is (account.hpp).
+// - No reply to a sender depends on the recipient's presence, blocks or rejections.
+// - SessionRow::has_unread_inbox is set while last_number exceeds read_number.
+#pragma once
+
+#include "directory/core/account.hpp"
+#include "directory/core/log.pb.h"
+#include "directory/core/session_table.hpp"
+#include "directory/core/stored_inbox.pb.h"
+
+namespace cedarline::directory {
+
+class InboxStore {
+ public:
+  InboxStore(KeyValueStore& store, const AccountStore& accounts, SessionTable& sessions)
+      : store_(store), accounts_(accounts), sessions_(sessions) {}
+
+  /// Leaves out the void entries.
+  proto::StoredInbox load_inbox(UserId user) const;
+  /// Reads the store, so it serves a user who has no SessionRow yet.
+  bool has_unread_entries(UserId user) const;
+  /// The page has at most `size_max` bytes.
+  proto::InboxPage read_page(UserId user, const proto::InboxQuery& query,
+                             std::size_t size_max = SIZE_MAX) const;
+
+  /// These two may change the SessionRow of any user. A copy of either command changes nothing.
+  void apply_reports(UserId reporter, const proto::MissedCallReports& reports,
+                     std::int64_t unix_time);
+  void mark_as_read(UserId user, std::uint64_t number);
+
+  /// The part of a write of `user` that concerns inboxes. It follows the list changes, and leaves
+  /// the SessionRow of `user` as it is. Returns whether it has changed `account`.
+  bool apply_write(UserId user, Account& account, const proto::Command& command);
+  void erase_inbox(UserId user);
+
+ private:
+  void store_inbox(UserId user, const proto::StoredInbox& inbox);
+  proto::StoredEntry create_entry(proto::StoredInbox& inbox, proto::InboxEntryKind kind,
+                                  UserId sender, std::int64_t unix_time) const;
+  bool accepts_missed_call(UserId callee, UserId caller, std::int64_t unix_time) const;
+
+  /// The next four are in contact_requests.cpp.
+  void apply_list_changes(UserId user, Account& account, const proto::Command& command);
+  /// Returns false if a limit refuses it.
+  bool try_send_request(UserId sender, Account& account, UserId recipient, std::int64_t unix_time);
+  void close_request(UserId sender, UserId recipient, proto::StoredEntry::RequestState state,
+                     std::int64_t unix_time);
+  void erase_answered_requests(UserId user, const Account& account);
+
+  KeyValueStore& store_;
+  const AccountStore& accounts_;
+  SessionTable& sessions_;
+};
+
+/// Returns whether any entry matched.
+bool erase_entries(google::protobuf::RepeatedPtrField<proto::StoredEntry>& entries,
+                   const auto& matches) {
+  const int old_size = entries.size();
+  entries.erase(std::remove_if(entries.begin(), entries.end(), matches), entries.end());
+  return entries.size() != old_size;
+}
+
+}  // namespace cedarline::directory
