@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 #include <span>
+#include <utility>
 
 #include "cedarline/types.hpp"
 
@@ -75,42 +76,100 @@ class Client {
   /// The session stays resumable.
   ~Client();
 
+  // Each of the next functions is short for execute_command, and sets only the fields that it
+  // needs.
+#pragma GCC diagnostic push
+#pragma GCC diagnostic ignored "-Wmissing-field-initializers"
+
   /// Does not sign in.
-  Reply create_account(std::string user, std::string password);
+  Reply create_account(std::string user, std::string password) {
+    return execute_command({.kind = CommandKind::create_account,
+                            .user = std::move(user),
+                            .password = std::move(password)});
+  }
   /// For a network whose sign-up needs a JSON Web Token.
-  Reply create_account(std::string user, std::string password, std::string token);
+  Reply create_account(std::string user, std::string password, std::string token) {
+    return execute_command({.kind = CommandKind::create_account,
+                            .user = std::move(user),
+                            .password = std::move(password),
+                            .token = std::move(token)});
+  }
   /// Replaces the user's other session. After a refusal that is not final, such as `overloaded`,
   /// the client keeps retrying and reports the outcome in events.
-  Reply sign_in(std::string user, std::string password);
+  Reply sign_in(std::string user, std::string password) {
+    return execute_command(
+        {.kind = CommandKind::sign_in, .user = std::move(user), .password = std::move(password)});
+  }
   /// `presence` replaces the stored choice before any contact sees the session.
-  Reply sign_in(std::string user, std::string password, Presence presence);
+  Reply sign_in(std::string user, std::string password, Presence presence) {
+    return execute_command({.kind = CommandKind::sign_in,
+                            .user = std::move(user),
+                            .password = std::move(password),
+                            .initial_presence = presence});
+  }
   /// A token is valid once. A JSON Web Token also creates the account, if it does not exist.
-  Reply sign_in_with_token(std::string user, std::string token);
-  Reply sign_out();
-  Reply get_status();
-  Reply change_password(std::string old_password, std::string new_password);
+  Reply sign_in_with_token(std::string user, std::string token) {
+    return execute_command(
+        {.kind = CommandKind::sign_in, .user = std::move(user), .token = std::move(token)});
+  }
+  Reply sign_out() { return execute_command({.kind = CommandKind::sign_out}); }
+  Reply get_status() { return execute_command({.kind = CommandKind::get_status}); }
+  Reply change_password(std::string old_password, std::string new_password) {
+    return execute_command({.kind = CommandKind::change_password,
+                            .password = std::move(old_password),
+                            .new_password = std::move(new_password)});
+  }
   /// Needs no session, and ends the user's.
-  Reply reset_password(std::string user, std::string token, std::string new_password);
+  Reply reset_password(std::string user, std::string token, std::string new_password) {
+    return execute_command({.kind = CommandKind::reset_password,
+                            .user = std::move(user),
+                            .new_password = std::move(new_password),
+                            .token = std::move(token)});
+  }
   /// Erases the signed-in user's account, and ends the session.
-  Reply delete_account(std::string password);
-  Reply update_profile(std::string display_name);
-  Reply get_profile();
+  Reply delete_account(std::string password) {
+    return execute_command({.kind = CommandKind::delete_account, .password = std::move(password)});
+  }
+  Reply update_profile(std::string display_name) {
+    return execute_command(
+        {.kind = CommandKind::update_profile, .display_name = std::move(display_name)});
+  }
+  Reply get_profile() { return execute_command({.kind = CommandKind::get_profile}); }
 
   /// Presence shows only between users who have added each other.
-  Reply add_contact(std::string user);
-  Reply remove_contact(std::string user);
-  Reply block_user(std::string user);
-  Reply unblock_user(std::string user);
-  Reply list_contacts();
-  Reply set_presence(Presence presence);
+  Reply add_contact(std::string user) {
+    return execute_command({.kind = CommandKind::add_contact, .user = std::move(user)});
+  }
+  Reply remove_contact(std::string user) {
+    return execute_command({.kind = CommandKind::remove_contact, .user = std::move(user)});
+  }
+  Reply block_user(std::string user) {
+    return execute_command({.kind = CommandKind::block_user, .user = std::move(user)});
+  }
+  Reply unblock_user(std::string user) {
+    return execute_command({.kind = CommandKind::unblock_user, .user = std::move(user)});
+  }
+  Reply list_contacts() { return execute_command({.kind = CommandKind::list_contacts}); }
+  Reply set_presence(Presence presence) {
+    return execute_command({.kind = CommandKind::set_presence, .presence = presence});
+  }
 
   /// Succeeds once the callee rings.
-  Reply place_call(std::string user);
-  Reply answer_call(CallId call_id);
-  Reply reject_call(CallId call_id);
-  Reply hang_up(CallId call_id);
+  Reply place_call(std::string user) {
+    return execute_command({.kind = CommandKind::call, .user = std::move(user)});
+  }
+  Reply answer_call(CallId call_id) {
+    return execute_command({.kind = CommandKind::answer, .call_id = call_id});
+  }
+  Reply reject_call(CallId call_id) {
+    return execute_command({.kind = CommandKind::reject, .call_id = call_id});
+  }
+  Reply hang_up(CallId call_id) {
+    return execute_command({.kind = CommandKind::hang_up, .call_id = call_id});
+  }
 
-  /// The general form of the functions above.
+#pragma GCC diagnostic pop
+
   Reply execute_command(Command command);
   /// Returns at once, and calls `on_reply` exactly once. The exception is a handler that keeps
   /// submitting commands during the destructor: after a few refusals, it is not called again.

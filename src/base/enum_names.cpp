@@ -5,9 +5,7 @@ namespace cedarline {
 std::string_view to_string(Presence value) { return get_enum_name(value); }
 std::string_view to_string(Role value) { return get_enum_name(value); }
 std::string_view to_string(ErrorCode value) { return get_enum_name(value); }
-std::string_view to_string(CommandKind value) { return get_enum_name(value); }
 std::string_view to_string(CallEndReason value) { return get_enum_name(value); }
 std::string_view to_string(CallFailureCause value) { return get_enum_name(value); }
-std::string_view to_string(EventKind value) { return get_enum_name(value); }
 
 }  // namespace cedarline

@@ -66,12 +66,6 @@ inline constexpr auto enum_names<ErrorCode> =
                                      "unauthorized"});
 
 template <>
-inline constexpr auto enum_names<CommandKind> = std::to_array<std::string_view>(
-    {"create_account", "sign_in", "sign_out", "get_status", "change_password", "update_profile",
-     "get_profile", "add_contact", "remove_contact", "block_user", "unblock_user", "list_contacts",
-     "set_presence", "call", "answer", "reject", "hang_up", "reset_password", "delete_account"});
-
-template <>
 inline constexpr auto enum_names<CallEndReason> = std::to_array<std::string_view>(
     {"hung_up", "remote_hung_up", "rejected", "no_answer", "superseded", "permit_expired",
      "connection_lost", "signed_out", "remote_restarted"});
@@ -79,10 +73,5 @@ inline constexpr auto enum_names<CallEndReason> = std::to_array<std::string_view
 template <>
 inline constexpr auto enum_names<CallFailureCause> = std::to_array<std::string_view>(
     {"callee_offline", "directory_unavailable", "no_supernode", "no_media_path", "timeout"});
-
-template <>
-inline constexpr auto enum_names<EventKind> = std::to_array<std::string_view>(
-    {"signed_in", "sign_in_refused", "superseded", "ringing", "call_connected", "call_ended",
-     "presence_changed", "role_changed"});
 
 }  // namespace cedarline

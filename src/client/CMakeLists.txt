@@ -2,7 +2,7 @@ cedarline_add_library(cedarline_client cedarline_audio cedarline_config cedarlin
 
 # libcedarline.so is the same code, and exports only the API of include/cedarline.
 add_library(cedarline_shared SHARED $<TARGET_OBJECTS:cedarline_client>
-                                    $<TARGET_OBJECTS:cedarline_base>)
+                                    $<TARGET_OBJECTS:cedarline_api> $<TARGET_OBJECTS:cedarline_base>)
 target_link_libraries(cedarline_shared PRIVATE cedarline_client)
 target_link_options(cedarline_shared PRIVATE LINKER:--as-needed LINKER:--gc-sections
                     LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)

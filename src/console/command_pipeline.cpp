@@ -1,7 +1,7 @@
 #include "console/command_pipeline.hpp"
 
+#include "api/replies.hpp"
 #include "console/output.hpp"
-#include "console/text_output.hpp"
 #include "protocol/directory/plaintext.hpp"
 
 namespace cedarline::console {
@@ -13,12 +13,6 @@ constexpr std::size_t open_commands_max = 2 * directory::changes_per_write_max;
 
 }  // namespace
 
-bool CommandPipeline::can_overlap(CommandKind kind) {
-  using enum CommandKind;
-  return kind == add_contact || kind == remove_contact || kind == block_user ||
-         kind == unblock_user;
-}
-
 void CommandPipeline::submit_command(Command command) {
   if (replies_.size() == open_commands_max) {
     print_oldest_reply();
@@ -27,7 +21,7 @@ void CommandPipeline::submit_command(Command command) {
   replies_.push(promise->get_future());
   const CommandKind kind = command.kind;
   client_.submit_command(std::move(command), [promise, kind](const Reply& reply) {
-    promise->set_value(format_text_reply(kind, reply));
+    promise->set_value(api::format_text_reply(kind, reply));
   });
 }
 

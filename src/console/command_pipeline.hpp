@@ -13,8 +13,6 @@ class CommandPipeline {
  public:
   explicit CommandPipeline(Client& client) : client_(client) {}
 
-  static bool can_overlap(CommandKind kind);
-
   /// Blocks only while the pipeline is full.
   void submit_command(Command command);
   void print_all_replies();

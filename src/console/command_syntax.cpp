@@ -1,124 +1,130 @@
 #include "console/command_syntax.hpp"
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/numbers.h>
+#include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
-#include <nlohmann/json.hpp>
 
-#include "config/values.hpp"
+#include "api/command_table.hpp"
+#include "base/ids.hpp"
 
 namespace cedarline::console {
+namespace {
 
-const std::vector<CommandSyntax>& get_command_syntaxes() {
-  using enum CommandKind;
-  using enum Parameter;
-  static const std::vector<CommandSyntax> syntaxes{
-      {create_account, {user, password}, "Create an account", {}, {user, password, token}},
-      {sign_in,
-       {user, password},
-       "Sign in, replacing the user's other session",
-       presence,
-       {user, token}},
-      {sign_out, {}, "Sign out; otherwise the next start resumes the session"},
-      {get_status, {}, "Show the session, the role and the supernodes"},
-      {change_password, {old_password, new_password}, "Change the password"},
-      {reset_password, {user, token, new_password}, "Set a password with a token"},
-      {delete_account, {password}, "Erase the signed-in account"},
-      {update_profile, {display_name}, "Set the display name"},
-      {get_profile, {}, "Show the display name"},
-      {add_contact, {user}, "Add a contact; presence shows once both have added each other"},
-      {remove_contact, {user}, "Remove a contact"},
-      {block_user, {user}, "Refuse a user's calls"},
-      {unblock_user, {user}, "Accept a user's calls again"},
-      {list_contacts, {}, "List the contacts and the blocked users"},
-      {set_presence, {presence}, "Appear online, away, busy or invisible"},
-      {call, {user}, "Place a call", call_id},
-      {answer, {call_id}, "Answer the ringing call"},
-      {reject, {call_id}, "Reject the ringing call"},
-      {hang_up, {call_id}, "End the call"},
+using api::CommandDescription;
+using api::Parameter;
+
+constexpr std::string_view token_flag = "--token";
+
+Result<std::string> prompt_for_secret(LineReader& input, const Parameter& parameter) {
+  const std::string name = absl::StrReplaceAll(std::string(parameter.name), {{"_", " "}});
+  const std::optional<std::string> secret = input.read_secret(fmt::format("Enter {}: ", name));
+  if (!secret) {
+    return make_error(ErrorCode::cancelled, fmt::format("no {} was entered", name));
+  }
+  if (parameter.type == Parameter::Type::new_secret && input.is_terminal() &&
+      input.read_secret(fmt::format("Repeat {}: ", name)) != secret) {
+    return make_error(ErrorCode::invalid_argument, "the two passwords differ");
+  }
+  return *secret;
+}
+
+std::vector<const Parameter*> list_line_parameters(const CommandDescription& description) {
+  std::vector<const Parameter*> parameters = description.parameters;
+  std::erase_if(parameters, std::mem_fn(&Parameter::is_secret));
+  return parameters;
+}
+
+std::vector<std::string> split_arguments(const CommandDescription& description,
+                                         const std::string& arguments) {
+  if (!arguments.empty() && description.parameters.size() == 1 &&
+      description.parameters.front()->type == Parameter::Type::text) {
+    return {arguments};
+  }
+  return absl::StrSplit(arguments, absl::ByAnyChar(std::string(word_separators)),
+                        absl::SkipEmpty());
+}
+
+Result<> set_line_arguments(const CommandDescription& description, std::vector<std::string> words,
+                            CallId latest_call, Command& command) {
+  const std::vector<const Parameter*> parameters = list_line_parameters(description);
+  if (words.size() < parameters.size() && parameters.front() == &api::parameter::call_id) {
+    words.insert(words.begin(), std::to_string(to_underlying(latest_call)));
+  }
+  if (words.size() < parameters.size()) {
+    return make_error(ErrorCode::invalid_argument, fmt::format("{} needs a {}", description.name,
+                                                               parameters[words.size()]->name));
+  }
+  // A further word that is no valid argument may be a password.
+  if (words.size() == parameters.size() + 1 && description.optional_parameter != nullptr &&
+      description.optional_parameter->set_argument(command, words.back())) {
+    words.pop_back();
+  }
+  if (words.size() > parameters.size()) {
+    const bool has_secret = parameters.size() < description.parameters.size();
+    return make_error(ErrorCode::invalid_argument,
+                      fmt::format("too many arguments for {}{}", description.name,
+                                  has_secret ? "; it prompts for the password" : ""));
+  }
+  Result<> result;
+  for (std::size_t index = 0; result && index < words.size(); ++index) {
+    result = parameters[index]->set_argument(command, words[index]);
+  }
+  return result;
+}
+
+std::string format_usage(const CommandDescription& description) {
+  const auto format_name = [](const Parameter* parameter) {
+    return absl::AsciiStrToUpper(std::string(parameter->name));
   };
-  return syntaxes;
+  std::string usage(description.name);
+  for (const Parameter* parameter : list_line_parameters(description)) {
+    usage += parameter == &api::parameter::call_id ? " [CALL_ID]" : " " + format_name(parameter);
+  }
+  if (description.optional_parameter != nullptr) {
+    usage += fmt::format(" [{}]", format_name(description.optional_parameter));
+  }
+  if (!description.parameters_with_token.empty()) {
+    usage += fmt::format(" [{}]", token_flag);
+  }
+  return usage;
 }
 
-Result<const CommandSyntax*> find_command_syntax(std::string_view name) {
-  for (const CommandSyntax& syntax : get_command_syntaxes()) {
-    if (to_string(syntax.kind) == name) {
-      return &syntax;
+}  // namespace
+
+Result<Command> read_command(LineReader& input, std::string_view name, const std::string& arguments,
+                             CallId latest_call) {
+  const auto match = api::find_command(name);
+  if (!match) {
+    // The line is not quoted, because it may be the password of a refused command.
+    return make_error(ErrorCode::invalid_argument, "unknown command; type help for the list");
+  }
+  const CommandDescription& description = **match;
+  std::vector<std::string> words = split_arguments(description, arguments);
+  const bool has_token =
+      !description.parameters_with_token.empty() && !words.empty() && words.back() == token_flag;
+  if (has_token) {
+    words.pop_back();
+  }
+  Command command{.kind = description.kind};
+  Result<> result = set_line_arguments(description, std::move(words), latest_call, command);
+  for (const Parameter* parameter :
+       has_token ? description.parameters_with_token : description.parameters) {
+    if (result && parameter->is_secret()) {
+      result = prompt_for_secret(input, *parameter).and_then([&](const std::string& secret) {
+        return parameter->set_argument(command, secret);
+      });
     }
   }
-  return make_error(ErrorCode::invalid_argument, "unknown command " + quote_excerpt(name));
+  return result.map([&] { return command; });
 }
 
-bool is_secret(Parameter parameter) {
-  return parameter == Parameter::token || get_enum_name(parameter).ends_with("password");
-}
-
-Result<> set_argument(Command& command, Parameter parameter, std::string text) {
-  switch (parameter) {
-    case Parameter::user:
-      command.user = std::move(text);
-      break;
-    case Parameter::password:
-    case Parameter::old_password:
-      command.password = std::move(text);
-      break;
-    case Parameter::new_password:
-      command.new_password = std::move(text);
-      break;
-    case Parameter::token:
-      if (text.empty()) {
-        return make_error(ErrorCode::invalid_argument, "token is empty");
-      }
-      command.token = std::move(text);
-      break;
-    case Parameter::display_name:
-      command.display_name = std::move(text);
-      break;
-    case Parameter::presence:
-      command.presence = parse_enum<Presence>(absl::AsciiStrToLower(config::trim_text(text)))
-                             .value_or(Presence::offline);
-      if (command.presence == Presence::offline || command.presence == Presence::unknown) {
-        return make_error(
-            ErrorCode::invalid_argument,
-            "presence must be online, away, busy or invisible, not " + quote_excerpt(text));
-      }
-      if (command.kind == CommandKind::sign_in) {
-        command.initial_presence = command.presence;
-      }
-      break;
-    case Parameter::call_id:
-      if (std::uint64_t number = 0; absl::SimpleAtoi(text, &number)) {
-        command.call_id = CallId{number};
-        break;
-      }
-      return make_error(ErrorCode::invalid_argument,
-                        "call_id must be a non-negative integer, not " + quote_excerpt(text));
+std::string format_help() {
+  std::string text;
+  for (const CommandDescription& description : api::get_commands()) {
+    text += fmt::format("  {:<34} {}\n", format_usage(description), description.summary);
   }
-  return {};
-}
-
-std::string quote_excerpt(std::string_view text) {
-  constexpr std::size_t excerpt_size_max = 128;
-  return quote_text(text.substr(0, excerpt_size_max));
-}
-
-std::string quote_text(std::string_view text) {
-  const std::string json =
-      nlohmann::json(text).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
-  // JSON escapes neither U+007F nor U+0080 to U+009F, which terminals interpret too.
-  std::string quoted;
-  for (const unsigned char byte : json) {
-    const bool is_c1_control = byte < 0xa0 && quoted.ends_with('\xc2');
-    if (is_c1_control) {
-      quoted.pop_back();
-    }
-    if (is_c1_control || byte == 0x7f) {
-      quoted += fmt::format("\\u{:04x}", unsigned{byte});
-    } else {
-      quoted += static_cast<char>(byte);
-    }
-  }
-  return quoted;
+  return text + fmt::format("  {:<34} Exit", "quit");
 }
 
 }  // namespace cedarline::console

@@ -1,57 +1,18 @@
-// The parameters of each command, for the JSON and the interactive interface alike.
+// The syntax of the interactive console, which follows from the command table.
 #pragma once
 
-#include <string>
-#include <vector>
-
-#include "base/enum_names.hpp"
 #include "base/result.hpp"
+#include "console/terminal.hpp"
 
-namespace cedarline {
-namespace console {
+namespace cedarline::console {
 
-enum class Parameter : std::uint8_t {
-  user,
-  password,
-  old_password,
-  new_password,
-  display_name,
-  presence,
-  call_id,
-  token
-};
+inline constexpr std::string_view word_separators = " \t";
 
-struct CommandSyntax {
-  CommandKind kind{};
-  std::vector<Parameter> parameters;
-  std::string_view summary;
-  std::optional<Parameter> optional_parameter;
-  /// If not empty, it replaces `parameters` when the user gives a token.
-  std::vector<Parameter> parameters_with_token;
-};
+/// `arguments` is the rest of the command's line. Passwords and tokens are read from `input`. No
+/// error quotes a word that could be one.
+Result<Command> read_command(LineReader& input, std::string_view name, const std::string& arguments,
+                             CallId latest_call);
 
-const std::vector<CommandSyntax>& get_command_syntaxes();
-Result<const CommandSyntax*> find_command_syntax(std::string_view name);
+std::string format_help();
 
-bool is_secret(Parameter parameter);
-
-/// Stands for a sign_in line that is malformed, so that the client refuses the commands for its
-/// user.
-inline Command make_invalid_sign_in() { return {.kind = CommandKind::sign_in}; }
-
-/// Sets one field of `command` from its text form.
-Result<> set_argument(Command& command, Parameter parameter, std::string text);
-
-/// Returns `text` quoted, with its control characters escaped.
-std::string quote_text(std::string_view text);
-/// The same for the start of `text`, for an error message.
-std::string quote_excerpt(std::string_view text);
-
-}  // namespace console
-
-template <>
-inline constexpr auto enum_names<console::Parameter> =
-    std::to_array<std::string_view>({"user", "password", "old_password", "new_password",
-                                     "display_name", "presence", "call_id", "token"});
-
-}  // namespace cedarline
+}  // namespace cedarline::console

@@ -2,94 +2,19 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
-#include <fmt/format.h>
 
-#include "base/ids.hpp"
+#include "api/event_table.hpp"
+#include "api/replies.hpp"
 #include "config/values.hpp"
 #include "console/command_pipeline.hpp"
 #include "console/command_syntax.hpp"
 #include "console/consoles.hpp"
 #include "console/output.hpp"
-#include "console/text_output.hpp"
 
 namespace cedarline::console {
 namespace {
 
-constexpr std::string_view word_separators = " \t";
 constexpr std::string_view byte_order_mark = "\xef\xbb\xbf";
-
-Result<std::string> prompt_for_password(LineReader& input, CommandKind kind, Parameter parameter) {
-  const std::string name = absl::StrReplaceAll(std::string(get_enum_name(parameter)), {{"_", " "}});
-  const std::optional<std::string> password = input.read_secret(fmt::format("Enter {}: ", name));
-  if (!password) {
-    return make_error(ErrorCode::cancelled, fmt::format("no {} was entered", name));
-  }
-  const bool is_new = (kind == CommandKind::create_account && parameter == Parameter::password) ||
-                      parameter == Parameter::new_password;
-  if (is_new && input.is_terminal() &&
-      input.read_secret(fmt::format("Repeat {}: ", name)) != password) {
-    return make_error(ErrorCode::invalid_argument, "the two passwords differ");
-  }
-  return *password;
-}
-
-/// A command takes at most one argument from its line. The messages never quote the surplus,
-/// because it may be a password.
-Result<> check_argument(const CommandSyntax& syntax, const std::string& argument) {
-  const std::string_view name = to_string(syntax.kind);
-  const bool takes_argument = !syntax.parameters.empty() && !is_secret(syntax.parameters.front());
-  const bool has_several_words = argument.find_first_of(word_separators) != std::string::npos;
-  if (takes_argument ? has_several_words && syntax.kind != CommandKind::update_profile
-                     : !argument.empty()) {
-    const bool has_secret = std::ranges::any_of(syntax.parameters, is_secret);
-    return make_error(ErrorCode::invalid_argument,
-                      fmt::format("too many arguments for {}{}", name,
-                                  has_secret ? "; it prompts for the password" : ""));
-  }
-  if (takes_argument && argument.empty() && syntax.parameters.front() != Parameter::call_id) {
-    return make_error(ErrorCode::invalid_argument,
-                      fmt::format("{} needs a {}", name, get_enum_name(syntax.parameters.front())));
-  }
-  return {};
-}
-
-Result<Command> read_command(LineReader& input, const std::string& name, std::string argument,
-                             CallId latest_call) {
-  const auto match = find_command_syntax(name);
-  if (!match) {
-    // The line is not quoted, because it may be the password of a refused command.
-    return make_error(ErrorCode::invalid_argument, "unknown command; type help for the list");
-  }
-  const CommandSyntax& syntax = **match;
-  Command command{.kind = syntax.kind};
-  constexpr std::string_view token_flag = "--token";
-  const bool has_token = !syntax.parameters_with_token.empty() && argument.ends_with(token_flag);
-  if (has_token) {
-    argument = config::trim_text(argument.substr(0, argument.size() - token_flag.size()));
-  }
-  // A second word that is no presence may be a password, which check_argument does not quote.
-  if (const std::size_t end = argument.find_first_of(word_separators);
-      syntax.optional_parameter == Parameter::presence && end != std::string::npos &&
-      set_argument(command, Parameter::presence, argument.substr(end))) {
-    argument.resize(end);
-  }
-  Result<> result = check_argument(syntax, argument);
-  for (const Parameter parameter : has_token ? syntax.parameters_with_token : syntax.parameters) {
-    if (!result) {
-      break;
-    }
-    if (is_secret(parameter)) {
-      result = prompt_for_password(input, syntax.kind, parameter).and_then([&](std::string text) {
-        return set_argument(command, parameter, std::move(text));
-      });
-    } else if (argument.empty()) {
-      command.call_id = latest_call;
-    } else {
-      result = set_argument(command, parameter, argument);
-    }
-  }
-  return result.map([&] { return command; });
-}
 
 class InteractiveConsole {
  public:
@@ -130,7 +55,7 @@ class InteractiveConsole {
       if (event.kind == EventKind::ringing || event.kind == EventKind::call_connected) {
         latest_call_ = event.call_id;
       }
-      print_line(format_text_event(event));
+      print_line(api::format_text_event(event));
     };
     return options;
   }
@@ -141,7 +66,7 @@ class InteractiveConsole {
     if (command) {
       command->is_pipelined = is_pipelined;
     }
-    if (command && CommandPipeline::can_overlap(command->kind)) {
+    if (command && api::get_description(command->kind).is_batched) {
       pipeline_.submit_command(*command);
       return;
     }
@@ -154,11 +79,11 @@ class InteractiveConsole {
     }
     if (name == to_string(CommandKind::sign_in)) {
       if (!command) {
-        client_.execute_command(make_invalid_sign_in());
+        client_.execute_command(api::make_invalid_sign_in());
       }
       pipelined_size_ = input_.get_written_size();
     }
-    print_line(format_text_reply(kind, reply));
+    print_line(api::format_text_reply(kind, reply));
   }
 
   LineReader& input_;

@@ -4,9 +4,9 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include "console/command_syntax.hpp"
+#include "api/command_table.hpp"
+#include "client/json_protocol.hpp"
 #include "console/consoles.hpp"
-#include "console/json_protocol.hpp"
 #include "console/output.hpp"
 #include "runtime/clock.hpp"
 
@@ -48,10 +48,10 @@ void run_json_console(ClientOptions options, LineReader& input) {
   sem_init(&free_slots, 0, open_requests_max);
   const absl::Cleanup destroy_semaphore = [&] { sem_destroy(&free_slots); };
 
-  options.on_event = [](const Event& event) { print_line(format_json_event(event)); };
+  options.on_event = [](const Event& event) { print_line(client::format_json_event(event)); };
   options.on_warning = [](const std::string& message) {
     print_warning(message);
-    print_line(format_json_warning(runtime::read_boot_clock().time_since_epoch(), message));
+    print_line(client::format_json_warning(runtime::read_boot_clock().time_since_epoch(), message));
   };
   SignInTracker sign_ins(input);
   Client client(std::move(options));
@@ -59,16 +59,16 @@ void run_json_console(ClientOptions options, LineReader& input) {
     if (line->size() <= line_size_max && line->find_first_not_of(" \t") == std::string::npos) {
       continue;
     }
-    JsonRequest request = parse_json_request(*line);
+    client::JsonRequest request = client::parse_json_request(*line);
     std::optional<Error> syntax_error;
     if (!request.command) {
       syntax_error = request.command.error();
       // The line may not be JSON.
       if (line->find(R"("sign_in")") == std::string::npos) {
-        print_line(format_json_error(request.id, *syntax_error, request.call_id));
+        print_line(client::format_json_error(request.id, *syntax_error, request.call_id));
         continue;
       }
-      request.command = make_invalid_sign_in();
+      request.command = api::make_invalid_sign_in();
     }
     const CommandKind kind = request.command->kind;
     request.command->is_pipelined = sign_ins.add_command(kind);
@@ -76,8 +76,8 @@ void run_json_console(ClientOptions options, LineReader& input) {
     client.submit_command(std::move(*request.command),
                           [&, id = request.id, kind, syntax_error](const Reply& reply) {
                             sign_ins.handle_reply(kind);
-                            print_line(syntax_error ? format_json_error(id, *syntax_error)
-                                                    : format_json_reply(id, kind, reply));
+                            print_line(syntax_error ? client::format_json_error(id, *syntax_error)
+                                                    : client::format_json_reply(id, kind, reply));
                             sem_post(&free_slots);
                           });
   }

@@ -4,11 +4,12 @@
 #include <optional>
 #include <string>
 
+#include "client/json_protocol.hpp"
 #include "runtime/termination_signal.hpp"
 
 namespace cedarline::console {
 
-inline constexpr std::size_t line_size_max = std::size_t{1} << 20;
+using client::line_size_max;
 
 class LineReader {
  public:

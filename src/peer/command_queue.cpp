@@ -15,25 +15,25 @@ constexpr Duration invalid_sign_in_delay = 100ms;
 constexpr Duration resume_wait_max = 2s;
 
 bool has_user_argument(CommandKind kind) {
-  return kind == create_account || kind == reset_password || kind == sign_in ||
-         kind == add_contact || kind == remove_contact || kind == block_user ||
-         kind == unblock_user || kind == call;
+  return api::get_description(kind).has_parameter(api::parameter::user);
 }
 
 bool is_session_change(CommandKind kind) { return kind == sign_in || kind == sign_out; }
 
 bool needs_session(CommandKind kind) {
-  return !is_session_change(kind) && kind != create_account && kind != reset_password;
+  return api::get_description(kind).prerequisite >= api::Prerequisite::session;
 }
 
 /// Such a command may end the session, so it runs alone.
 bool is_revocation(CommandKind kind) { return kind == reset_password || kind == delete_account; }
 
 bool needs_directory(CommandKind kind) {
-  return needs_session(kind) && kind != call && kind != set_presence;
+  return api::get_description(kind).prerequisite == api::Prerequisite::directory;
 }
 
-bool is_immediate(CommandKind kind) { return kind == answer || kind == reject || kind == hang_up; }
+bool is_immediate(CommandKind kind) {
+  return api::get_description(kind).prerequisite == api::Prerequisite::none;
+}
 
 Result<> normalize_arguments(Command& command) {
   if (has_user_argument(command.kind)) {

@@ -4,7 +4,7 @@
 #include <list>
 #include <map>
 
-#include "base/enum_names.hpp"
+#include "api/command_table.hpp"
 #include "base/lazy.hpp"
 #include "peer/session/session.hpp"
 
@@ -54,7 +54,7 @@ class CommandQueue {
     std::list<WaitingCommand> waiting;
     std::multimap<CommandId, OpenCommand> open;
     /// Indexed by CommandKind.
-    std::array<std::size_t, enum_names<CommandKind>.size()> open_counts{};
+    std::array<std::uint32_t, api::command_kinds_max> open_counts{};
 
     bool empty() const { return waiting.empty() && open.empty(); }
   };

@@ -243,40 +243,24 @@ void Peer::Components::start_command(TimePoint now, CommandId id, Command comman
   if (command.kind == CommandKind::sign_in && !session.is_session_reported()) {
     telemetry.handle_sign_in_command(now - queue_delay);
   }
-  switch (command.kind) {
-    using enum CommandKind;
-    case sign_in:
-      presence.set_initial_presence(command.initial_presence);
-      [[fallthrough]];
-    case create_account:
-    case sign_out:
-    case change_password:
-    case reset_password:
-    case update_profile:
-    case get_profile:
+  if (command.kind == CommandKind::sign_in) {
+    presence.set_initial_presence(command.initial_presence);
+  } else if (command.kind == CommandKind::delete_account) {
+    open_deletion = {id, now};
+  } else if (command.kind == CommandKind::list_contacts) {
+    command.user = session.get_user_name();
+  }
+  switch (api::get_description(command.kind).handler) {
+    case api::Handler::session:
       session.handle_command(now, id, command);
       break;
-    case delete_account:
-      open_deletion = {id, now};
-      session.handle_command(now, id, command);
-      break;
-    case list_contacts:
-      command.user = session.get_user_name();
-      [[fallthrough]];
-    case add_contact:
-    case remove_contact:
-    case block_user:
-    case unblock_user:
-    case set_presence:
+    case api::Handler::presence:
       presence.handle_command(now, id, command);
       break;
-    case call:
-    case answer:
-    case reject:
-    case hang_up:
+    case api::Handler::calls:
       calls.handle_command(now, id, command);
       break;
-    case get_status:  // Peer::handle_command answers it.
+    case api::Handler::status:  // Peer::handle_command answers it.
       break;
   }
 }

@@ -2,12 +2,12 @@
 
 #include <fmt/format.h>
 
+#include "api/event_table.hpp"
 #include "cli/client/commands.hpp"
+#include "client/json_protocol.hpp"
 #include "console/consoles.hpp"
-#include "console/json_protocol.hpp"
 #include "console/output.hpp"
 #include "console/output_queue.hpp"
-#include "console/text_output.hpp"
 #include "runtime/process.hpp"
 
 namespace cedarline::cli {
@@ -52,7 +52,7 @@ void run_peer(const PeerArguments& arguments) {
   ClientOptions options = make_client_options(arguments, input.is_terminal());
   if (!arguments.account_file.empty()) {
     const auto format_event =
-        arguments.is_json ? console::format_json_event : console::format_text_event;
+        arguments.is_json ? client::format_json_event : api::format_text_event;
     console::OutputQueue output;
     options.on_event = [&](const Event& event) { output.post_line(format_event(event)); };
     options.on_warning = [&](const std::string& message) { output.post_warning(message); };

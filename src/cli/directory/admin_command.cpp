@@ -3,11 +3,11 @@
 #include <fmt/format.h>
 
 #include "admin/admin_client.hpp"
+#include "api/quoting.hpp"
 #include "cli/directory/admin_subcommand.hpp"
 #include "cli/directory/commands.hpp"
 #include "config/network_file.hpp"
 #include "config/values.hpp"
-#include "console/command_syntax.hpp"
 #include "console/output.hpp"
 #include "crypto/secure_random.hpp"
 #include "crypto/user_name.hpp"
@@ -41,7 +41,7 @@ std::string format_scalar(const AdminOutput& value) {
   }
   const auto& text = value.get_ref<const std::string&>();
   const auto is_plain = [](char character) { return character > ' ' && character <= '~'; };
-  return !text.empty() && std::ranges::all_of(text, is_plain) ? text : console::quote_text(text);
+  return !text.empty() && std::ranges::all_of(text, is_plain) ? text : api::quote_text(text);
 }
 
 /// An element that is an object becomes one line of `key=value` pairs.

@@ -4,10 +4,20 @@
 #include <string_view>
 #include <tuple>
 
+#include "api/command_table.hpp"
 #include "base/enum_names.hpp"
 #include "harness/history/record.hpp"
 
 namespace cedarline {
+
+template <>
+inline const auto enum_names<CommandKind> = [] {
+  std::vector<std::string_view> names;
+  for (const api::CommandDescription& description : api::get_commands()) {
+    names.push_back(description.name);
+  }
+  return names;
+}();
 
 template <>
 inline constexpr auto enum_names<harness::Phase> =

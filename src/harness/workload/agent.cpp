@@ -166,6 +166,8 @@ void Agent::handle_event(const Event& event) {
     case EventKind::role_changed:
       handle_role(event.role);
       break;
+    default:
+      break;
   }
 }
 

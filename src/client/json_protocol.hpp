@@ -5,7 +5,9 @@
 
 #include "base/result.hpp"
 
-namespace cedarline::console {
+namespace cedarline::client {
+
+inline constexpr std::size_t line_size_max = std::size_t{1} << 20;
 
 struct JsonRequest {
   /// The request's id as JSON text; "null" if it has none.
@@ -23,4 +25,4 @@ std::string format_json_reply(const std::string& id, CommandKind kind, const Rep
 std::string format_json_event(const Event& event);
 std::string format_json_warning(std::chrono::nanoseconds time, const std::string& message);
 
-}  // namespace cedarline::console
+}  // namespace cedarline::client

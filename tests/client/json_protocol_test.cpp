@@ -1,11 +1,11 @@
-#include "console/json_protocol.hpp"
+#include "client/json_protocol.hpp"
 
 #include <gmock/gmock.h>
 
-#include "console/command_syntax.hpp"
-#include "console/terminal.hpp"
+#include "api/command_table.hpp"
+#include "api/quoting.hpp"
 
-namespace cedarline::console {
+namespace cedarline::client {
 namespace {
 
 void expect_refusal(const std::string& line, std::string_view expected_id,
@@ -70,9 +70,10 @@ TEST(JsonProtocol, ReplyRepeatsEveryDigitOfTheId) {
   }
 }
 
-TEST(JsonProtocol, EveryCommandHasASyntax) {
-  for (const std::string_view name : enum_names<CommandKind>) {
-    EXPECT_TRUE(find_command_syntax(name)) << name;
+TEST(JsonProtocol, EveryCommandIsFoundByItsName) {
+  ASSERT_GT(api::get_commands().size(), static_cast<std::size_t>(CommandKind::delete_account));
+  for (const api::CommandDescription& description : api::get_commands()) {
+    EXPECT_EQ(api::find_command(to_string(description.kind)).value(), &description);
   }
 }
 
@@ -117,10 +118,10 @@ TEST(JsonProtocol, FormatsRepliesAndEvents) {
 }
 
 TEST(QuoteExcerpt, EscapesEveryControlCharacterAndNoLetter) {
-  EXPECT_EQ(quote_excerpt("\x1b \x7f \xc2\x80 \xc2\x9b \xc2\x9f"),
+  EXPECT_EQ(api::quote_excerpt("\x1b \x7f \xc2\x80 \xc2\x9b \xc2\x9f"),
             R"("\u001b \u007f \u0080 \u009b \u009f")");
-  EXPECT_EQ(quote_excerpt("Zoë Û £"), R"("Zoë Û £")");
+  EXPECT_EQ(api::quote_excerpt("Zoë Û £"), R"("Zoë Û £")");
 }
 
 }  // namespace
-}  // namespace cedarline::console
+}  // namespace cedarline::client

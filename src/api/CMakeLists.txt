@@ -1,0 +1,1 @@
+cedarline_add_library(cedarline_api cedarline_base nlohmann_json::nlohmann_json)

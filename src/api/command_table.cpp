@@ -1,0 +1,186 @@
+#include "api/command_table.hpp"
+
+#include <nlohmann/json.hpp>
+
+#include "api/quoting.hpp"
+#include "api/replies.hpp"
+#include "base/check.hpp"
+#include "base/ids.hpp"
+
+namespace cedarline {
+namespace api {
+namespace {
+
+using namespace parameter;
+
+CommandDescription describe_list_change(std::string_view name, std::string_view summary) {
+  return {.name = name,
+          .summary = summary,
+          .parameters = {&user},
+          .handler = Handler::presence,
+          .prerequisite = Prerequisite::directory,
+          .is_batched = true};
+}
+
+CommandDescription describe_call_control(std::string_view name, std::string_view summary,
+                                         std::vector<const Parameter*> parameters = {&call_id}) {
+  return {.name = name,
+          .summary = summary,
+          .parameters = std::move(parameters),
+          .handler = Handler::calls,
+          .prerequisite = Prerequisite::none};
+}
+
+/// The compiler reports a CommandKind that has no row. Past the last one, the name is empty.
+CommandDescription describe_command(CommandKind kind) {
+  switch (kind) {
+    case CommandKind::create_account:
+      return {.name = "create_account",
+              .summary = "Create an account",
+              .parameters = {&user, &initial_password},
+              .parameters_with_token = {&user, &initial_password, &token},
+              .handler = Handler::session,
+              .prerequisite = Prerequisite::earlier_commands,
+              .format_reply = [](const Reply&) -> std::string {
+                return "Account created. Use sign_in to sign in.";
+              }};
+    case CommandKind::sign_in:
+      return {
+          .name = "sign_in",
+          .summary = "Sign in, replacing the user's other session",
+          .parameters = {&user, &password},
+          .optional_parameter = &initial_presence,
+          .parameters_with_token = {&user, &token},
+          .handler = Handler::session,
+          .prerequisite = Prerequisite::earlier_commands,
+          .describe_reply = [](const Reply& reply) -> Json { return {{"epoch", reply.epoch}}; }};
+    case CommandKind::sign_out:
+      return {.name = "sign_out",
+              .summary = "Sign out; otherwise the next start resumes the session",
+              .handler = Handler::session,
+              .prerequisite = Prerequisite::earlier_commands};
+    case CommandKind::get_status:
+      return {.name = "get_status",
+              .summary = "Show the session, the role and the supernodes",
+              .handler = Handler::status,
+              .prerequisite = Prerequisite::none,
+              .describe_reply = describe_status,
+              .format_reply = format_status};
+    case CommandKind::change_password:
+      return {.name = "change_password",
+              .summary = "Change the password",
+              .parameters = {&old_password, &new_password},
+              .handler = Handler::session,
+              .prerequisite = Prerequisite::directory};
+    case CommandKind::reset_password:
+      return {.name = "reset_password",
+              .summary = "Set a password with a token",
+              .parameters = {&user, &token, &new_password},
+              .handler = Handler::session,
+              .prerequisite = Prerequisite::earlier_commands};
+    case CommandKind::delete_account:
+      return {.name = "delete_account",
+              .summary = "Erase the signed-in account",
+              .parameters = {&password},
+              .handler = Handler::session,
+              .prerequisite = Prerequisite::directory};
+    case CommandKind::update_profile:
+      return {.name = "update_profile",
+              .summary = "Set the display name",
+              .parameters = {&display_name},
+              .handler = Handler::session,
+              .prerequisite = Prerequisite::directory};
+    case CommandKind::get_profile:
+      return {.name = "get_profile",
+              .summary = "Show the display name",
+              .handler = Handler::session,
+              .prerequisite = Prerequisite::directory,
+              .describe_reply = [](const Reply& reply) -> Json {
+                return {{"display_name", reply.display_name}};
+              },
+              .format_reply =
+                  [](const Reply& reply) {
+                    return "Display name: " + quote_excerpt(reply.display_name);
+                  }};
+    case CommandKind::add_contact:
+      return describe_list_change("add_contact",
+                                  "Add a contact; presence shows once both have added each other");
+    case CommandKind::remove_contact:
+      return describe_list_change("remove_contact", "Remove a contact");
+    case CommandKind::block_user:
+      return describe_list_change("block_user", "Refuse a user's calls");
+    case CommandKind::unblock_user:
+      return describe_list_change("unblock_user", "Accept a user's calls again");
+    case CommandKind::list_contacts:
+      return {.name = "list_contacts",
+              .summary = "List the contacts and the blocked users",
+              .handler = Handler::presence,
+              .prerequisite = Prerequisite::directory,
+              .describe_reply = describe_contacts,
+              .format_reply = format_contacts};
+    case CommandKind::set_presence:
+      return {.name = "set_presence",
+              .summary = "Appear online, away, busy or invisible",
+              .parameters = {&presence},
+              .handler = Handler::presence,
+              .prerequisite = Prerequisite::session};
+    case CommandKind::call:
+      return {
+          .name = "call",
+          .summary = "Place a call",
+          .parameters = {&user},
+          .optional_parameter = &call_id,
+          .handler = Handler::calls,
+          .prerequisite = Prerequisite::session,
+          .describe_reply = [](const Reply& reply) -> Json { return {{"call_id", reply.call_id}}; },
+          .format_reply = [](const Reply&) -> std::string { return "Ringing."; }};
+    case CommandKind::answer:
+      return describe_call_control("answer", "Answer the ringing call");
+    case CommandKind::reject:
+      return describe_call_control("reject", "Reject the ringing call");
+    case CommandKind::hang_up:
+      return describe_call_control("hang_up", "End the call, or cancel the dial");
+  }
+  return {};
+}
+
+std::vector<CommandDescription> build_table() {
+  std::vector<CommandDescription> table;
+  for (CommandKind kind{}; !describe_command(kind).name.empty();
+       kind = static_cast<CommandKind>(table.size())) {
+    table.emplace_back(describe_command(kind)).kind = kind;
+  }
+  CEDARLINE_CHECK(table.size() <= command_kinds_max);
+  return table;
+}
+
+}  // namespace
+
+bool CommandDescription::has_parameter(const Parameter& parameter) const {
+  return std::ranges::count(parameters, &parameter) > 0;
+}
+
+std::span<const CommandDescription> get_commands() {
+  // It is never destroyed, because a client's threads may outlive the static objects.
+  static const auto* const table = new std::vector(build_table());
+  return *table;
+}
+
+const CommandDescription& get_description(CommandKind kind) {
+  CEDARLINE_CHECK(to_underlying(kind) < get_commands().size());
+  return get_commands()[to_underlying(kind)];
+}
+
+Result<const CommandDescription*> find_command(std::string_view name) {
+  const auto match = std::ranges::find(get_commands(), name, &CommandDescription::name);
+  if (match == get_commands().end()) {
+    return make_error(ErrorCode::invalid_argument, "unknown command " + quote_excerpt(name));
+  }
+  return &*match;
+}
+
+}  // namespace api
+
+std::string_view to_string(CommandKind value) { return api::get_description(value).name; }
+
+}  // namespace cedarline

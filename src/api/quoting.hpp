@@ -1,0 +1,13 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+namespace cedarline::api {
+
+/// Returns `text` quoted, with its control characters escaped.
+std::string quote_text(std::string_view text);
+/// The same for the start of `text`, for an error message.
+std::string quote_excerpt(std::string_view text);
+
+}  // namespace cedarline::api
