@@ -26,6 +26,7 @@ inline constexpr std::int64_t sign_in_capacity_max = 10'000'000;
 inline constexpr double rate_per_user_hour_max = 3600;
 inline constexpr std::size_t events_max = 1000;
 inline constexpr std::int64_t repeat_max = 100;
+inline constexpr std::int64_t redial_count_max = 100;
 inline constexpr double surge_multiplier_max = 1000;
 
 }  // namespace cedarline::harness::limits

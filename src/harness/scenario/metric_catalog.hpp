@@ -41,6 +41,7 @@ inline constexpr auto metric_catalog = std::to_array<MetricDefinition>({
     {"supernode_load_max", MetricUnit::number},
     {"supernode_count_min", MetricUnit::number},
     {"recovery_time", MetricUnit::seconds},
+    {"surge_recovery_time", MetricUnit::seconds},
     {"time_to_sign_in_p95", MetricUnit::seconds},
     {"takeover_wait_p50", MetricUnit::seconds},
     {"takeover_wait_p99", MetricUnit::seconds},

@@ -94,6 +94,7 @@ void read_traffic(const Table& table, TrafficSettings& traffic) {
   read_rate("second_device_logins_per_user_hour", traffic.second_device_logins_per_user_hour);
   table.read_duration("call_duration_mean", traffic.call_duration_mean, 1s, limits::duration_max);
   table.read_number("activity_zipf", traffic.activity_zipf, 0, limits::zipf_exponent_max);
+  table.read_integer("redial_count", traffic.redial_count, 0, limits::redial_count_max);
 }
 
 /// Reads the settings that take no range. An absent key keeps its value in `scenario`.

@@ -76,6 +76,8 @@ struct TrafficSettings {
   double contact_changes_per_user_hour = 0;
   double account_changes_per_user_hour = 0;
   double second_device_logins_per_user_hour = 0;
+  /// How often a caller repeats a failed call.
+  std::uint32_t redial_count = 0;
 };
 
 /// Which peers an event hits.

@@ -19,6 +19,7 @@ constexpr Duration hang_up_delay_min = call_duration_min + 1s;
 /// After a longer stall, the missed frames are skipped rather than sent in a burst.
 constexpr Duration frame_backlog_max = 100ms;
 constexpr int callee_draws_max = 8;
+constexpr DurationRange redial_delay{1s, 5s};
 
 /// The low bits of a CallId, which tell the callee's agent how to treat the call.
 enum class CallType : std::uint8_t { muted, sampled, probe };
@@ -66,6 +67,8 @@ struct CallAgent::Call {
   CallId id{};
   bool is_caller = false;
   host_message::ProbeRequest probe;
+  /// Of the caller of a traffic call. Its `time` is unused.
+  Redial attempt;
   DeviceIndex charged_relay = no_device;
   TimePoint answer_time = no_deadline;
   TimePoint hang_up_time = no_deadline;
@@ -159,10 +162,35 @@ void CallAgent::dial_arrival() {
     const DeviceIndex callee = workload.population.draw_popular_host(random);
     const UserIndex user = workload.population.get_profile(callee).user;
     if (user != device_.get_user() && is_in_session(workload, callee, device_.get_time())) {
-      dial_user(user, {.purpose = CallPurpose::traffic},
-                random.draw_bernoulli(workload.options.media_sample_fraction));
+      dial_traffic_call(
+          {.user = user,
+           .remaining_count = static_cast<std::uint8_t>(workload.scenario.traffic.redial_count),
+           .is_media_sampled = random.draw_bernoulli(workload.options.media_sample_fraction)});
       return;
     }
+  }
+}
+
+void CallAgent::dial_traffic_call(const Redial& attempt) {
+  dial_user(attempt.user, {.purpose = CallPurpose::traffic}, attempt.is_media_sampled);
+  call_->attempt = attempt;
+}
+
+void CallAgent::schedule_redial() {
+  if (call_->attempt.remaining_count == 0) {
+    return;
+  }
+  redial_ = call_->attempt;
+  --redial_.remaining_count;
+  redial_.time = device_.get_time() + device_.make_random(Stream::redial, to_underlying(call_->id))
+                                          .draw_duration(redial_delay.min, redial_delay.max);
+}
+
+void CallAgent::dial_redial() {
+  const Redial attempt = std::exchange(redial_, {});
+  if (!call_ && !device_.get_state().is_superseded &&
+      device_.get_time() < device_.get_workload().measurement_end) {
+    dial_traffic_call(attempt);
   }
 }
 
@@ -230,6 +258,9 @@ void CallAgent::handle_reply(CommandId id, const Reply& reply) {
     }
   }
   if (error) {
+    if (error != ErrorCode::busy && error != ErrorCode::blocked) {
+      schedule_redial();
+    }
     close_call();
   }
 }
@@ -277,6 +308,9 @@ void CallAgent::handle_connected(CallId call) {
 
 void CallAgent::handle_ended(CallId call, CallEndReason reason) {
   if (is_current(call)) {
+    if (reason == CallEndReason::permit_expired || reason == CallEndReason::connection_lost) {
+      schedule_redial();
+    }
     close_call();
   }
   device_.add_record(record::CallEnded{call, reason});
@@ -297,6 +331,7 @@ void CallAgent::close_call() {
   release_relay();
   if (is_deferring_arrival()) {
     next_arrival_ = std::max(next_arrival_, device_.get_time());
+    redial_.time = std::max(redial_.time, device_.get_time());
   }
   call_.reset();
 }
@@ -403,6 +438,7 @@ void CallAgent::handle_resume() {
   if (next_arrival_ < device_.get_time()) {
     schedule_arrival(device_.get_time());
   }
+  redial_ = {};
 }
 
 // A probe must not cost the user a call, so the user's dial waits for the probe to end.
@@ -425,16 +461,20 @@ void CallAgent::handle_timeout() {
   while (call_ && call_->next_frame_time <= now) {
     send_frame();
   }
+  if (redial_.time <= now && !is_deferring_arrival()) {
+    dial_redial();
+  }
   while (next_arrival_ <= now && !is_deferring_arrival()) {
     dial_arrival();
   }
 }
 
 TimePoint CallAgent::poll_timeout() const {
+  const TimePoint dial_time = std::min(next_arrival_, redial_.time);
   if (!call_) {
-    return next_arrival_;
+    return dial_time;
   }
-  return std::min({is_deferring_arrival() ? no_deadline : next_arrival_, call_->answer_time,
+  return std::min({is_deferring_arrival() ? no_deadline : dial_time, call_->answer_time,
                    call_->hang_up_time, call_->next_frame_time});
 }
 

@@ -41,12 +41,25 @@ class CallAgent {
  private:
   struct Call;
 
+  /// The next attempt of a traffic call that has failed.
+  struct Redial {
+    TimePoint time = no_deadline;
+    UserIndex user = 0;
+    /// The redials that may follow this one.
+    std::uint8_t remaining_count = 0;
+    bool is_media_sampled = false;
+  };
+
   bool is_current(CallId call) const;
   bool is_deferring_arrival() const;
   double get_call_rate() const;
   void schedule_first_arrival();
   void schedule_arrival(TimePoint after);
   void dial_arrival();
+  void dial_traffic_call(const Redial& attempt);
+  /// Call when the current call has failed.
+  void schedule_redial();
+  void dial_redial();
   void dial_user(UserIndex user, const host_message::ProbeRequest& request, bool is_media_sampled);
   void send_call_command(CommandKind kind);
   void charge_relay();
@@ -58,6 +71,7 @@ class CallAgent {
   Device& device_;
   SeededRandom arrival_random_;
   TimePoint next_arrival_ = no_deadline;
+  Redial redial_;
   std::unique_ptr<Call> call_;
 };
 

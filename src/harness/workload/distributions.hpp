@@ -81,6 +81,7 @@ enum class Stream : std::uint8_t {
   boot,
   busy_delay,
   session_age,
+  redial,
 };
 
 }  // namespace cedarline::harness

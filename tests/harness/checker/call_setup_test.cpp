@@ -14,6 +14,21 @@ TEST_F(CallSetup, RingMustComeWithinThreeSeconds) {
   expect_metric("ring_latency_p99", 3.001, 2);
 }
 
+TEST_F(CallSetup, SurgeHasRecoveredOnceDialsAndFailuresAreNormal) {
+  expect_metric("surge_recovery_time", 0, 0);
+  overrides = {"event=[{at='10s', kind='call_surge', multiplier=10.0, duration='10s'}]"};
+  expect_metric("surge_recovery_time", 0, 1);
+  add_refused_call(25s, 0, {call, 1});
+  expect_metric("surge_recovery_time", 6, 1);
+  // Dials of a user who is offline do not count as calls, and three are within the deviation.
+  for (int index = 0; index < 5; ++index) {
+    add_refused_call(40s + index * 2s, 2, {CallId(10 + index), 99});
+  }
+  expect_metric("surge_recovery_time", 23, 1);
+  add_refused_call(70s, 0, {CallId{2}, 1});
+  expect_metric("surge_recovery_time", infinity, 1);
+}
+
 TEST_F(CallSetup, OnlyAStrangersCallToAnInvisibleUserIsLeftOut) {
   add_command(1s, 1, {.kind = CommandKind::set_presence, .presence = Presence::invisible});
   add_refused_call(5s, 0, {.call = CallId{1}, .user = 1, .is_imported_stranger = true});

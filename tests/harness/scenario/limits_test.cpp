@@ -61,6 +61,7 @@ constexpr auto documented_limits = std::to_array<Limit>({
     {"traffic.second_device_logins_per_user_hour", "3600", "3601"},
     {"traffic.call_duration_mean", "24h", "24h1ms"},
     {"traffic.activity_zipf", "3", "3.01"},
+    {"traffic.redial_count", "100", "101"},
     {"event.0.at", "26m59s", "27m"},
     {"event.0.fraction", "1", "1.01"},
     {"event.0.supernode_fraction", "1", "1.01"},

@@ -168,6 +168,28 @@ TEST(HostTest, CallsArriveAtTheirRateEvenIfAllFail) {
   EXPECT_LT(times.back(), to_seconds(20h));
 }
 
+TEST(HostTest, FailedCallIsRedialledAfterOneToFiveSeconds) {
+  TestHost test(make_test_workload("", {"duration=20h", "traffic.calls_per_user_hour=1",
+                                        "traffic.activity_zipf=0", "traffic.redial_count=3"}));
+  test.run_until(21h);
+  std::vector<UserIndex> callees;
+  Duration failure_time{};
+  for (const Record& record : test.platform.records) {
+    if (std::holds_alternative<record::DialReplied>(record.body)) {
+      failure_time = record.time;
+    } else if (const auto* dial = std::get_if<record::CallDialed>(&record.body)) {
+      if (callees.size() % 4 != 0) {
+        EXPECT_EQ(dial->user, callees.back());
+        EXPECT_GE(record.time - failure_time, 1s);
+        EXPECT_LE(record.time - failure_time, 5s);
+      }
+      callees.push_back(dial->user);
+    }
+  }
+  EXPECT_GE(callees.size(), 40);
+  EXPECT_EQ(callees.size() % 4, 0);
+}
+
 TEST(HostTest, SampledStartIsProbedUntilADialSucceeds) {
   Workload workload = make_test_workload(format_restart("10s", "10s"));
   workload.options.probe_sample_fraction = 1;

@@ -1,5 +1,6 @@
 #include "harness/checker/metrics/call_setup.hpp"
 
+#include <cmath>
 #include <numeric>
 
 #include <fmt/format.h>
@@ -14,6 +15,10 @@ constexpr Duration signed_in_ring_time_max = 5s;
 constexpr Duration audio_time_max = 1s;
 constexpr std::size_t window_seconds_min = 10;
 constexpr double window_calls_min = 500;
+constexpr std::size_t recovery_window_seconds = 30;
+constexpr double recovered_dial_share_max = 1.2;
+constexpr double recovered_failure_rate_max = 0.005;
+constexpr double standard_deviations_max = 3;
 
 /// Element i of the result is the sum of the first i values.
 std::vector<double> compute_prefix_sums(const std::vector<double>& values) {
@@ -34,6 +39,7 @@ void CallSetup::handle_record(const Device& device, const record::CallDialed& di
     return;
   }
   ++dialed_count_;
+  add_at_index(dials_per_second_, state_.get_second(state_.get_time()));
   const User* callee = state_.find_user(dial.user);
   if (!device.status.is_available || callee == nullptr || !callee->current->status.is_available) {
     return;
@@ -219,12 +225,56 @@ void CallSetup::add_failure(CallId id, const Call& call, const std::string& outc
   });
 }
 
-Metric CallSetup::compute_worst_window() const {
-  const std::size_t second_count = calls_per_second_.size();
-  std::vector<double> failures(second_count);
+std::vector<double> CallSetup::count_failures_per_second() const {
+  std::vector<double> failures(calls_per_second_.size());
   for (const auto& [outcome, counts] : failures_per_second_) {
     std::ranges::transform(counts, failures, failures.begin(), std::plus());
   }
+  return failures;
+}
+
+Metric CallSetup::compute_surge_recovery_time() const {
+  Duration surge_start = infinite_future;
+  Duration surge_end{};
+  for (const ScenarioEvent& event : state_.get_scenario().events) {
+    if (const auto* surge = std::get_if<CallSurgeEvent>(&event.action)) {
+      surge_start = std::min(surge_start, event.at);
+      surge_end = std::max(surge_end, event.at + surge->duration);
+    }
+  }
+  const auto second_count = static_cast<std::size_t>(state_.get_scenario().duration / 1s);
+  auto second = static_cast<std::size_t>(std::ceil(to_seconds(surge_end)));
+  if (surge_start == infinite_future || surge_start < 1s ||
+      second + recovery_window_seconds > second_count) {
+    return {};
+  }
+  const auto sum_counts = [&](std::vector<double> counts) {
+    counts.resize(second_count);
+    return compute_prefix_sums(counts);
+  };
+  const std::vector<double> dial_sums = sum_counts(dials_per_second_);
+  const std::vector<double> call_sums = sum_counts(calls_per_second_);
+  const std::vector<double> failure_sums = sum_counts(count_failures_per_second());
+  const auto baseline_seconds = static_cast<std::size_t>(surge_start / 1s);
+  const double level =
+      dial_sums[baseline_seconds] * recovery_window_seconds / static_cast<double>(baseline_seconds);
+  const double dial_count_max =
+      recovered_dial_share_max * level + standard_deviations_max * std::sqrt(std::max(level, 1.0));
+  for (; second + recovery_window_seconds <= second_count; ++second) {
+    const auto sum_window = [&](const std::vector<double>& sums) {
+      return sums[second + recovery_window_seconds] - sums[second];
+    };
+    if (sum_window(dial_sums) <= dial_count_max &&
+        sum_window(failure_sums) <= recovered_failure_rate_max * sum_window(call_sums)) {
+      return {static_cast<double>(second) - to_seconds(surge_end), 1};
+    }
+  }
+  return {infinity, 1};
+}
+
+Metric CallSetup::compute_worst_window() const {
+  const std::size_t second_count = calls_per_second_.size();
+  const std::vector<double> failures = count_failures_per_second();
   const std::vector<double> call_sums = compute_prefix_sums(calls_per_second_);
   const std::vector<double> failure_sums = compute_prefix_sums(failures);
   const auto compute_rate = [&](std::size_t start, std::size_t end) {
@@ -271,6 +321,7 @@ void CallSetup::add_findings(Findings& findings) {
       compute_ratio(idle_callee_tally_.failure_count, idle_callee_tally_.call_count);
   findings.metrics["call_failure_rate_worst_nat"] = worst_nat;
   findings.metrics["call_failure_rate_worst_window"] = compute_worst_window();
+  findings.metrics["surge_recovery_time"] = compute_surge_recovery_time();
   findings.metrics["call_setup_success"] = compute_ratio(
       static_cast<double>(signed_in_tally_.call_count) - signed_in_tally_.failure_count,
       signed_in_tally_.call_count);

@@ -7,8 +7,8 @@
 
 namespace cedarline::harness::checker {
 
-/// `call_failure_rate` with its variants, `call_setup_success` and
-/// `ring_latency`, over the traffic calls dialled in the measured period.
+/// `call_failure_rate` with its variants, `call_setup_success`, `ring_latency` and
+/// `surge_recovery_time`, over the traffic calls dialled in the measured period.
 class CallSetup : public Analyzer {
  public:
   CallSetup(const RunState& state, const CallOccupancy& occupancy)
@@ -66,7 +66,9 @@ class CallSetup : public Analyzer {
   bool is_failure_forced(const Call& call) const;
   void judge_call(CallId id, const Call& call);
   void add_failure(CallId id, const Call& call, const std::string& outcome);
+  std::vector<double> count_failures_per_second() const;
   Metric compute_worst_window() const;
+  Metric compute_surge_recovery_time() const;
 
   const CallOccupancy& occupancy_;
   /// Covers the latest ring, the latest answer and the wait for audio.
@@ -76,6 +78,8 @@ class CallSetup : public Analyzer {
   Tally idle_callee_tally_;
   Distribution ring_latencies_;
   std::vector<double> calls_per_second_;
+  /// With those that do not count, as to a user who is offline.
+  std::vector<double> dials_per_second_;
   std::map<std::string, std::vector<double>> failures_per_second_;
   CauseTable causes_;
   std::uint64_t dialed_count_ = 0;
