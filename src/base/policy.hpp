@@ -26,6 +26,8 @@ struct Policy {
   bool forwarding_checks = true;
   /// On: a client pings its primary between keepalives, and so notices a total loss sooner.
   bool liveness_pings = true;
+  /// On: a client registers at a candidate, which notifies it when it replaces a failed pool.
+  bool cold_standby = true;
   /// On: a caller asks the directory for a location when the index has none or a stale one.
   bool location_hints = true;
   /// On: a call reserves a standby relay and replaces lost ones. Off: it has one relay.
@@ -44,6 +46,7 @@ inline constexpr Policy naive_policy{.jittered_backoff = false,
                                      .draining = false,
                                      .forwarding_checks = false,
                                      .liveness_pings = false,
+                                     .cold_standby = false,
                                      .location_hints = false,
                                      .dual_relays = false};
 

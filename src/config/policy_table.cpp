@@ -19,6 +19,7 @@ constexpr auto switches = std::to_array<std::pair<std::string_view, bool Policy:
     {"draining", &Policy::draining},
     {"forwarding_checks", &Policy::forwarding_checks},
     {"liveness_pings", &Policy::liveness_pings},
+    {"cold_standby", &Policy::cold_standby},
     {"location_hints", &Policy::location_hints},
     {"dual_relays", &Policy::dual_relays},
 });

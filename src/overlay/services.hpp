@@ -258,6 +258,10 @@ class AttachmentService {
   virtual void set_invisible(TimePoint /*now*/, bool /*is_invisible*/) {}
   /// Returns the cached peers that were reachable and did not serve.
   virtual std::vector<Address> list_candidates() const { return {}; }
+  /// Returns the candidate that will serve this client if the pool fails, and has a link from it.
+  virtual std::optional<Address> get_cold_standby() const { return std::nullopt; }
+  /// While set, the client pings more often, because others wait for it to notice a total loss.
+  virtual void set_fast_detection(TimePoint /*now*/, bool /*is_enabled*/) {}
 
   /// Reports that `supernode` did not answer. If it is an attachment, it is probed at once.
   virtual void report_unresponsive(TimePoint now, const Address& supernode) = 0;
