@@ -16,14 +16,6 @@ namespace {
 constexpr Duration status_poll_interval = 20ms;
 constexpr Duration retry_delay_min = 200ms;
 
-/// A storage_failure at the deadline is of a slow write, which a retry finds finished.
-bool is_final(ErrorCode code, Duration attempt_duration) {
-  return code == ErrorCode::wrong_password || code == ErrorCode::unknown_user ||
-         code == ErrorCode::account_suspended || code == ErrorCode::token_required ||
-         code == ErrorCode::invalid_argument || code == ErrorCode::limit_exceeded ||
-         (code == ErrorCode::storage_failure && attempt_duration < command_timeout);
-}
-
 std::optional<Error> create_and_sign_in(Client& client, const Account& account) {
   const std::optional<Error> error = client.create_account(account.user, account.password).error;
   return error && error->code != ErrorCode::account_exists
@@ -33,13 +25,30 @@ std::optional<Error> create_and_sign_in(Client& client, const Account& account) 
 
 }  // namespace
 
-Account load_account_file(const std::filesystem::path& path) {
+bool is_final_refusal(ErrorCode code, Duration attempt_duration) {
+  // A storage_failure at the deadline is of a slow write, which a retry finds finished.
+  return code == ErrorCode::wrong_password || code == ErrorCode::unknown_user ||
+         code == ErrorCode::account_suspended || code == ErrorCode::token_required ||
+         code == ErrorCode::invalid_argument || code == ErrorCode::limit_exceeded ||
+         (code == ErrorCode::storage_failure && attempt_duration < command_timeout);
+}
+
+bool is_takeover(const Event& event) {
+  return event.kind == EventKind::superseded ||
+         (event.kind == EventKind::sign_in_refused && event.error.code == ErrorCode::superseded);
+}
+
+void check_password_file_mode(const std::filesystem::path& path) {
   using std::filesystem::perms;
-  const auto document = config::Document::load_file(path);
   if ((std::filesystem::status(path).permissions() & perms::others_read) != perms::none) {
     throw InputError(path.string() +
                      " holds a password but is readable by everyone; set mode 0600");
   }
+}
+
+Account load_account_file(const std::filesystem::path& path) {
+  const auto document = config::Document::load_file(path);
+  check_password_file_mode(path);
   const config::Value user = document.get_root().get_value("user");
   const Result<std::string> user_name = crypto::normalize_user_name(user.to_text());
   if (!user_name) {
@@ -79,7 +88,7 @@ void establish_session(Client& client, const Account& account,
     if (!error) {
       return;
     }
-    if (is_final(error->code, runtime::read_boot_clock() - start_time)) {
+    if (is_final_refusal(error->code, runtime::read_boot_clock() - start_time)) {
       throw InputError(fmt::format("cannot sign in as {}: {}", account.user, error->message));
     }
     delay = std::max<Duration>(error->retry_after, retry_delay_min);

@@ -11,7 +11,14 @@ struct Account {
   std::string password;
 };
 
-/// Throws InputError, also if users other than the file's owner and group can read it.
+/// Whether a sign-in that has failed after `attempt_duration` would fail again.
+bool is_final_refusal(ErrorCode code, Duration attempt_duration);
+/// Whether another login or the operator has ended the session.
+bool is_takeover(const Event& event);
+
+/// Throws InputError if users other than the file's owner and group can read it.
+void check_password_file_mode(const std::filesystem::path& path);
+/// Throws InputError, also as check_password_file_mode does.
 Account load_account_file(const std::filesystem::path& path);
 
 /// Unless `path` exists, writes an account with a random password and a name that starts with

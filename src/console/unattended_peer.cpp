@@ -9,11 +9,6 @@ namespace {
 
 constexpr Duration session_check_interval = 1s;
 
-bool is_takeover(const Event& event) {
-  return event.kind == EventKind::superseded ||
-         (event.kind == EventKind::sign_in_refused && event.error.code == ErrorCode::superseded);
-}
-
 /// Handlers run in order.
 void wait_for_earlier_handlers(Client& client) {
   const auto completion = std::make_shared<std::promise<void>>();
@@ -30,7 +25,7 @@ bool run_unattended_peer(ClientOptions options, const std::filesystem::path& acc
   const client::Account account = client::load_account_file(account_file);
   std::atomic<bool> is_superseded = false;
   options.on_event = [&, print_event = std::move(options.on_event)](const Event& event) {
-    if (is_takeover(event) && event.user == account.user) {
+    if (client::is_takeover(event) && event.user == account.user) {
       is_superseded = true;
     }
     print_event(event);
