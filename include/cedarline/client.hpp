@@ -11,8 +11,8 @@
 
 namespace cedarline {
 
-/// The built-in voice: Opus with a jitter buffer and loss concealment. With no source it sends
-/// silence.
+/// The built-in voice: Opus with a jitter buffer, loss concealment and echo cancellation. With no
+/// source it sends silence.
 struct AudioOptions {
   /// An ALSA device for capture and playback, such as "default". It is open only during calls.
   std::string sound_device;
@@ -20,6 +20,13 @@ struct AudioOptions {
   std::filesystem::path input_file;
   /// A WAV file that is replaced by the audio that this client receives, call after call.
   std::filesystem::path output_file;
+  /// 8000, 12000, 16000, 24000 or 48000, in place of the fields above: the application owns the
+  /// devices, and calls send_pcm_frame and receive_pcm_frame.
+  int pcm_sample_rate = 0;
+  /// Removes the played audio from that of the microphone. A headset does not need it.
+  bool cancels_echo = true;
+  /// The output latency plus the input latency, to within 40 ms; at most 500 ms.
+  std::chrono::milliseconds echo_delay{120};
 };
 
 struct ClientOptions {
@@ -178,6 +185,12 @@ class Client {
   /// Sends 20 ms of a connected call; the built-in voice expects mono Opus. A frame for any other
   /// call is dropped. Throws std::length_error unless `frame` has 1 to 400 bytes.
   void send_audio_frame(CallId call_id, std::span<const std::uint8_t> frame);
+
+  /// With AudioOptions::pcm_sample_rate, call each every 20 ms, at the pace of its device, with 20
+  /// ms of mono samples. Each returns whether the call carries audio; otherwise the second gives
+  /// silence. They throw std::logic_error without that option, or for another number of samples.
+  bool send_pcm_frame(CallId call_id, std::span<const std::int16_t> captured_samples);
+  bool receive_pcm_frame(CallId call_id, std::span<std::int16_t> samples_to_play);
 
  private:
   class Runner;

@@ -36,7 +36,9 @@ VoiceEngine::VoiceEngine(AudioOptions options, Callbacks callbacks)
                    : create_capture_worker(options_.sound_device)),
       playback_(options_.sound_device.empty() ? nullptr
                                               : create_playback_worker(options_.sound_device)),
-      pcm_voice_({.cancels_echo = capture_ != nullptr}, callbacks_.send_frame),
+      pcm_voice_(
+          {.cancels_echo = options_.cancels_echo && capture_, .echo_delay = options_.echo_delay},
+          callbacks_.send_frame),
       frame_timer_(loop_, [this](TimePoint now) { process_frame(now); }),
       thread_(loop_) {}
 

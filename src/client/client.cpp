@@ -42,4 +42,12 @@ void Client::send_audio_frame(CallId call_id, std::span<const std::uint8_t> fram
   runner_->post_audio_frame(call_id, to_bytes(frame));
 }
 
+bool Client::send_pcm_frame(CallId call_id, std::span<const std::int16_t> captured_samples) {
+  return runner_->get_pcm_voice().write_captured_frame(call_id, captured_samples);
+}
+
+bool Client::receive_pcm_frame(CallId call_id, std::span<std::int16_t> samples_to_play) {
+  return runner_->get_pcm_voice().read_playback_frame(call_id, samples_to_play);
+}
+
 }  // namespace cedarline

@@ -91,6 +91,24 @@ overlay::PeerConfig make_peer_config(const ClientOptions& options) {
           .application_version = select_application_version(options)};
 }
 
+/// Returns null if the application has its own codec.
+std::unique_ptr<audio::Voice> create_voice(const ClientOptions& options,
+                                           audio::VoiceEngine::Callbacks callbacks) {
+  const AudioOptions& audio = options.audio;
+  if (audio.pcm_sample_rate == 0) {
+    return options.on_audio_frame
+               ? nullptr
+               : std::make_unique<audio::VoiceEngine>(audio, std::move(callbacks));
+  }
+  if (options.on_audio_frame || !audio.sound_device.empty() || !audio.input_file.empty() ||
+      !audio.output_file.empty()) {
+    throw InputError("pcm_sample_rate excludes on_audio_frame, a sound device and audio files");
+  }
+  return std::make_unique<audio::PcmVoice>(
+      audio::PcmVoice::Options{audio.pcm_sample_rate, audio.cancels_echo, audio.echo_delay},
+      std::move(callbacks.send_frame));
+}
+
 }  // namespace
 
 Client::Runner::Runner(ClientOptions options)
@@ -107,12 +125,8 @@ Client::Runner::Runner(ClientOptions options)
       driver_(network_loop_, peer_, transport_.get()),
       network_watcher_(network_loop_, *transport_, peer_, driver_),
       shutdown_timer_(network_loop_, [this](TimePoint now) { advance_shutdown(now); }) {
-  if (!options_.on_audio_frame) {
-    voice_ = std::make_unique<audio::VoiceEngine>(
-        options_.audio,
-        audio::VoiceEngine::Callbacks{std::bind_front(&Runner::post_audio_frame, this),
-                                      std::bind_front(&Runner::report_warning, this)});
-  }
+  voice_ = create_voice(options_, {std::bind_front(&Runner::post_audio_frame, this),
+                                   std::bind_front(&Runner::report_warning, this)});
   transport_->set_receiver([this](TimePoint now, const runtime::ReceivedDatagram& datagram) {
     if (network_watcher_.handle_datagram(now, datagram.source, datagram.bytes)) {
       return;
@@ -222,6 +236,13 @@ void Client::Runner::post_handler(std::function<void()> handler) {
     --queued_handler_count_;
     handler();
   });
+}
+
+audio::PcmVoice& Client::Runner::get_pcm_voice() {
+  if (options_.audio.pcm_sample_rate == 0) {
+    throw std::logic_error("PCM frames need the option pcm_sample_rate");
+  }
+  return static_cast<audio::PcmVoice&>(*voice_);
 }
 
 Status Client::Runner::get_status() const {

@@ -31,6 +31,8 @@ class [[gnu::visibility("hidden")]] Client::Runner final : private overlay::Obse
   void post_command(Command command, ReplyCallback callback);
   void post_audio_frame(CallId call_id, Bytes frame);
   void post_handler(std::function<void()> handler);
+  /// Throws std::logic_error unless the options ask for PCM frames.
+  audio::PcmVoice& get_pcm_voice();
 
  private:
   enum class Phase : std::uint8_t { running, answering_commands, leaving_network, stopped };
@@ -83,7 +85,7 @@ class [[gnu::visibility("hidden")]] Client::Runner final : private overlay::Obse
   runtime::Timer shutdown_timer_;
   std::promise<void> stop_promise_;
 
-  std::unique_ptr<audio::VoiceEngine> voice_;
+  std::unique_ptr<audio::Voice> voice_;
   std::optional<runtime::LoopThread> network_thread_;
   std::optional<runtime::LoopThread> handler_thread_;
 };

@@ -7,8 +7,10 @@ set_source_files_properties(
 add_library(echo_service OBJECT ${PROJECT_SOURCE_DIR}/examples/echo_service.cpp)
 target_include_directories(echo_service PRIVATE ${PROJECT_SOURCE_DIR}/include)
 
-add_executable(frame_client frame_client/main.cpp)
-target_include_directories(frame_client PRIVATE ${PROJECT_SOURCE_DIR}/include)
-target_link_libraries(frame_client PRIVATE cedarline_shared)
-set_target_properties(frame_client PROPERTIES RUNTIME_OUTPUT_DIRECTORY
+foreach(program IN ITEMS frame_client pcm_client)
+  add_executable(${program} ${program}/main.cpp)
+  target_include_directories(${program} PRIVATE ${PROJECT_SOURCE_DIR}/include)
+  target_link_libraries(${program} PRIVATE cedarline_shared)
+  set_target_properties(${program} PROPERTIES RUNTIME_OUTPUT_DIRECTORY
                                               ${PROJECT_BINARY_DIR}/test-bin)
+endforeach()

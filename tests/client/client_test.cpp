@@ -56,6 +56,16 @@ TEST_F(ClientTest, ServesManyThreadsAndBlockingCallsFromHandlers) {
   EXPECT_EQ(last_reply.get_future().wait_for(60s), std::future_status::ready);
 }
 
+TEST_F(ClientTest, PcmFramesNeedTheirOptionAndExcludeOtherAudio) {
+  std::array<std::int16_t, 320> samples{1};
+  EXPECT_THROW(Client(options).send_pcm_frame(CallId{1}, samples), std::logic_error);
+  options.audio.pcm_sample_rate = 16'000;
+  EXPECT_FALSE(Client(options).receive_pcm_frame(CallId{1}, samples));
+  EXPECT_EQ(samples[0], 0);
+  options.audio.sound_device = "default";
+  EXPECT_THROW(Client{options}, std::runtime_error);
+}
+
 TEST_F(ClientTest, DestructorAnswersOpenCommandsAndThoseOfTheLastHandler) {
   std::vector<ErrorCode> errors;
   {

@@ -5,13 +5,14 @@ import cmath
 import itertools
 import math
 import os
+import signal
 import wave
 from collections.abc import Sequence
 from pathlib import Path
 
 import psutil
 
-from driver import Network, connect_call, wait_for_audio, wait_until
+from driver import REPOSITORY, JsonProcess, Network, connect_call, wait_for_audio, wait_until
 
 # Each tone has a whole number of periods in a frame, so the tones are orthogonal there.
 FREQUENCIES = range(300, 1300, 100)
@@ -70,6 +71,22 @@ def test_speech_survives_the_death_of_its_relay(network: Network, tmp_path: Path
     lost_duration = FRAME_SECONDS * (len(FREQUENCIES) * FRAMES_PER_TONE - len(audible_indices))
     print(f"longest gap {gap:.2f} s, lost audio {lost_duration:.2f} s")
     assert gap <= AUDIO_GAP_MAX and lost_duration <= AUDIO_GAP_MAX
+
+
+def test_application_exchanges_pcm_frames(network: Network, tmp_path: Path) -> None:
+    write_tones(tmp_path / "spoken.wav", FREQUENCIES[:4])
+    program = JsonProcess([REPOSITORY / "build/release/test-bin/pcm_client", network.network_file,
+                           tmp_path / "echo", "echo"])
+    network.callback(program.stop_process, signal.SIGKILL)
+    program.wait_for_event("signed_in")
+    ann = network.start_user("ann", "--audio-input", tmp_path / "spoken.wav",
+                             "--audio-output", tmp_path / "received.wav")
+    ann.run_command("call", user="echo")
+    wait_for_audio(ann, 6 * FRAMES_PER_TONE)
+    assert ann.stop_process() == 0
+
+    tones = detect_tones(tmp_path / "received.wav")
+    assert [tone for tone, _ in itertools.groupby(filter(None, tones))] == list(FREQUENCIES[:4])
 
 
 def test_call_survives_the_file_size_limit_of_its_recording(network: Network,

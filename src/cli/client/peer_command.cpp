@@ -107,6 +107,12 @@ void add_peer_command(CLI::App& app) {
                      "Of the application that runs this peer, such as 2.10.1");
   command.add_option("--sound-device", options.audio.sound_device,
                      "An ALSA device, or none [default when interactive, otherwise none]");
+  command.add_flag("!--no-echo-cancellation", options.audio.cancels_echo,
+                   "Leave the microphone's signal as it is, as a headset allows");
+  command.add_option_function<std::uint16_t>(
+      "--echo-delay-ms",
+      [&options](std::uint16_t delay) { options.audio.echo_delay = delay * 1ms; },
+      "The sound device's output latency plus its input latency [120]");
   command.add_option("--audio-input", options.audio.input_file, "A WAV file to speak in each call");
   command.add_option("--audio-output", options.audio.output_file,
                      "A WAV file to record the received audio in");
