@@ -10,13 +10,20 @@ struct WitnessPermit {
   TimePoint expiry;
 };
 
+/// What a device states along with its ticket. See witness::Question.
+struct DeviceState {
+  std::uint32_t list_version = 0;
+  std::uint32_t installation_tag = 0;
+};
+
 /// Each call draws a nonce, asks one attachment, and the others when that one is overdue. It
 /// repeats the request until command_timeout, and waits that long for a first attachment. All
 /// signatures are verified here. The errors are:
-/// - `superseded`: a quorum holds a later session of this user. Change::superseded is not
-/// broadcast.
+/// - `superseded`: a quorum holds a later session of this user. For a confirmation, that is the
+///   login of another installation. Change::superseded is not broadcast.
+/// - `stale_state`: the quorum of a confirmation holds any other later session or revocation.
 /// - `cancelled`: the same for the caller, who has been replaced or has signed out.
-/// - `blocked`: this device has confirmed a later `list_version`, so its list may lack a block.
+/// - `blocked`: the lists have had a later `list_version`, so its list may lack a block.
 /// - `unavailable`: no quorum answered. It follows at once if no attachment holds a roster.
 class WitnessService {
  public:
@@ -28,12 +35,13 @@ class WitnessService {
                               const link::SessionId& callee, std::uint32_t list_version,
                               Callback<WitnessPermit> callback) = 0;
 
-  /// Has the witnesses store `ticket`, which names this process's keys, and `list_version`, so that
+  /// Has the witnesses store `ticket`, which names this process's keys, and the list version, so that
   /// they refuse earlier ones. It succeeds when witness::permit_quorum of them have. The service
   /// then continues until witness::fence_quorum have, the next call, or the session's end; it also
-  /// does so after `unavailable`, unless there is no roster.
+  /// does so after `unavailable`, unless there is no roster. After the session's end it asks
+  /// cached supernodes.
   virtual void confirm_ticket(TimePoint now, const crypto::Ticket& ticket,
-                              std::uint32_t list_version, Callback<> callback) = 0;
+                              const DeviceState& device, Callback<> callback) = 0;
 };
 
 }  // namespace cedarline::overlay

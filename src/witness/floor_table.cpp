@@ -26,7 +26,24 @@ bool visit_entries(std::string_view field, const auto& visitor) {
 
 }  // namespace
 
-bool FloorTable::raise_floor(UserId user, std::uint32_t login_epoch) {
+bool FloorTable::raise_floor(const directory::Floor& floor) {
+  if (floor.has_detail()) {
+    raise_detail(floor.user, {floor.installation_tag != 0 ? floor.login_epoch : 0,
+                              floor.installation_tag, floor.list_version});
+  }
+  return raise_login_epoch(floor.user, floor.login_epoch);
+}
+
+void FloorTable::raise_detail(UserId user, const Detail& detail) {
+  Detail& current = details_[user];
+  Detail merged = detail.login_epoch > current.login_epoch ? detail : current;
+  merged.list_version = std::max(detail.list_version, current.list_version);
+  if (std::exchange(current, merged) != merged) {
+    mark_changed(user);
+  }
+}
+
+bool FloorTable::raise_login_epoch(UserId user, std::uint32_t login_epoch) {
   std::uint32_t& floor = floors_[user];
   if (login_epoch <= floor) {
     return false;
@@ -46,8 +63,22 @@ bool FloorTable::is_current(const link::SessionId& session) const {
   return passes_floor && (process == processes_.end() || session.epoch >= process->second.epoch);
 }
 
+// Only the directory can tell whether `restore` has lost a login of an earlier history.
+bool FloorTable::is_taken_over(const link::SessionId& session,
+                               std::uint32_t installation_tag) const {
+  const auto detail = details_.find(session.user);
+  const std::uint32_t login_epoch = get_login_epoch(session.epoch);
+  return detail != details_.end() && installation_tag != 0 && login_epoch > history_ &&
+         detail->second.login_epoch > login_epoch &&
+         detail->second.installation_tag != installation_tag;
+}
+
 bool FloorTable::is_list_outdated(const link::SessionId& session,
                                   std::uint32_t list_version) const {
+  if (const auto detail = details_.find(session.user);
+      detail != details_.end() && detail->second.list_version > list_version) {
+    return true;
+  }
   const auto process = processes_.find(session.user);
   return process != processes_.end() &&
          get_login_epoch(process->second.epoch) == get_login_epoch(session.epoch) &&
@@ -61,8 +92,10 @@ bool FloorTable::has_other_process(const crypto::TicketClaims& claims) const {
 }
 
 bool FloorTable::record_process(const crypto::TicketClaims& claims, std::uint32_t list_version) {
-  if (is_list_outdated({claims.user, claims.epoch}, list_version)) {
-    list_version = processes_.at(claims.user).list_version;
+  if (const auto process = processes_.find(claims.user);
+      process != processes_.end() &&
+      get_login_epoch(process->second.epoch) == get_login_epoch(claims.epoch)) {
+    list_version = std::max(list_version, process->second.list_version);
   }
   return raise_process(claims.user, {claims.epoch, list_version, get_key_prefix(claims)});
 }
@@ -88,7 +121,7 @@ void FloorTable::mark_changed(UserId user) {
 void FloorTable::erase_users(const std::function<bool(UserId)>& predicate) {
   const auto matches = [&](const auto& entry) { return predicate(entry.first); };
   const std::size_t erased_count =
-      absl::erase_if(floors_, matches) + absl::erase_if(processes_, matches);
+      absl::erase_if(floors_, matches) + absl::erase_if(details_, matches) + absl::erase_if(processes_, matches);
   needs_snapshot_ |= erased_count > 0;
 }
 
@@ -96,6 +129,9 @@ void FloorTable::write_changes(proto::StoredState& record) const {
   for (const UserId user : changed_users_) {
     if (const auto entry = floors_.find(user); entry != floors_.end()) {
       append_entry(*record.mutable_floors(), *entry);
+    }
+    if (const auto entry = details_.find(user); entry != details_.end()) {
+      append_entry(*record.mutable_details(), *entry);
     }
     if (const auto entry = processes_.find(user); entry != processes_.end()) {
       append_entry(*record.mutable_processes(), *entry);
@@ -107,6 +143,9 @@ void FloorTable::write_snapshot(proto::StoredState& record) {
   record.mutable_floors()->reserve(floors_.size() * (sizeof(UserId) + sizeof(std::uint32_t)));
   for (const auto& entry : floors_) {
     append_entry(*record.mutable_floors(), entry);
+  }
+  for (const auto& entry : details_) {
+    append_entry(*record.mutable_details(), entry);
   }
   for (const auto& entry : processes_) {
     append_entry(*record.mutable_processes(), entry);
@@ -120,7 +159,8 @@ bool FloorTable::merge_record(const proto::StoredState& record, bool is_snapshot
     *this = FloorTable(record.table_history());
   }
   const bool is_valid = visit_entries<std::uint32_t>(
-                            record.floors(), std::bind_front(&FloorTable::raise_floor, this)) &&
+                            record.floors(), std::bind_front(&FloorTable::raise_login_epoch, this)) &&
+visit_entries<Detail>(record.details(), std::bind_front(&FloorTable::raise_detail, this)) &&
                         visit_entries<ProcessRecord>(
                             record.processes(), std::bind_front(&FloorTable::raise_process, this));
   if (is_snapshot) {

@@ -7,6 +7,7 @@
 #include <absl/container/btree_set.h>
 
 #include "crypto/ticket.hpp"
+#include "protocol/directory/directive.hpp"
 #include "protocol/witness/permit.hpp"
 #include "witness/state.pb.h"
 
@@ -21,12 +22,15 @@ class FloorTable {
 
   std::uint32_t get_history() const { return history_; }
 
-  /// Returns whether the floor has risen.
-  bool raise_floor(UserId user, std::uint32_t login_epoch);
+  /// Returns whether the login epoch has risen.
+  bool raise_floor(const directory::Floor& floor);
 
   /// Returns whether `session` passes the user's floor, and no later process has been confirmed.
   bool is_current(const link::SessionId& session) const;
-  /// Returns whether the login of `session` has confirmed a later list version.
+  /// Returns true only if another installation has logged in after the login of `session`.
+  bool is_taken_over(const link::SessionId& session, std::uint32_t installation_tag) const;
+  /// Returns whether the directory has stated, or the login of `session` has confirmed, a later
+  /// list version.
   bool is_list_outdated(const link::SessionId& session, std::uint32_t list_version) const;
 
   /// Returns whether another process has been confirmed with the same epoch.
@@ -52,11 +56,23 @@ class FloorTable {
     auto operator<=>(const ProcessRecord&) const = default;
   };
 
+  /// What the directory has stated beside a user's floors. See directory::Floor.
+  struct Detail {
+    /// Of the login that `installation_tag` has made.
+    std::uint32_t login_epoch = 0;
+    std::uint32_t installation_tag = 0;
+    std::uint32_t list_version = 0;
+    bool operator==(const Detail&) const = default;
+  };
+
+  bool raise_login_epoch(UserId user, std::uint32_t login_epoch);
+  void raise_detail(UserId user, const Detail& detail);
   bool raise_process(UserId user, const ProcessRecord& record);
   void mark_changed(UserId user);
 
   std::uint32_t history_;
   absl::btree_map<UserId, std::uint32_t> floors_;
+  absl::btree_map<UserId, Detail> details_;
   absl::btree_map<UserId, ProcessRecord> processes_;
   /// Incomplete while needs_snapshot_ is set.
   absl::btree_set<UserId> changed_users_;

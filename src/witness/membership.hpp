@@ -53,6 +53,8 @@ struct Membership {
   /// The table of `range` has every floor through this position.
   std::optional<std::uint64_t> table_position;
   bool has_successor = false;
+  /// Some process has had a lease, so the directory has not abandoned the roster at its creation.
+  bool was_leased = false;
   /// See Directive.retirement_mark.
   std::uint32_t retirement_mark = 0;
 

@@ -89,6 +89,9 @@ void Witness::handle_directive(TimePoint now, const Endpoint& source, std::size_
   if (state.is_active(id, *membership)) {
     const bool was_loaded = state.is_loaded(id, *membership);
     membership->lease.handle_renewal(directive.lease_nonce());
+    if (membership->lease.get_expiry() && !std::exchange(membership->was_leased, true)) {
+      store_.mark_changed();
+    }
     raise_floors(directive.fences());
     if (directive.has_page()) {
       apply_page(*membership, directive.page());
@@ -147,10 +150,9 @@ void Witness::apply_update(Membership& membership, const directory::proto::Table
 }
 
 void Witness::raise_floors(const directory::proto::Floors& floors) {
-  for (int index = 0; index < floors.users_size(); ++index) {
-    const UserId user{floors.users(index)};
-    if (store_.get_state().get_table().raise_floor(user, floors.login_epochs(index))) {
-      permit_log_.handle_floor_raised(user);
+  for (const directory::Floor& floor : directory::list_floors(floors)) {
+    if (store_.get_state().get_table().raise_floor(floor)) {
+      permit_log_.handle_floor_raised(floor.user);
     }
   }
 }
@@ -265,6 +267,9 @@ Verdict Witness::judge_ring(TimePoint now, Membership& membership, const Questio
 // A confirmation allows no ring, so a fence does not wait for it.
 Verdict Witness::judge_confirmation(const Question& question, const crypto::TicketClaims& claims) {
   FloorTable& table = store_.get_state().get_table();
+  if (table.is_taken_over(question.callee, question.installation_tag)) {
+    return Verdict::taken_over;
+  }
   if (!table.is_current(question.callee) || table.has_other_process(claims)) {
     return Verdict::callee_superseded;
   }

@@ -85,7 +85,7 @@ void WitnessState::forget_excess_memberships() {
       // Successors that the directory has abandoned never get a lease, and go first.
       const auto newest = std::prev(memberships_.end());
       const auto unleased = std::find_if(memberships_.begin(), newest, [&](const auto& entry) {
-        return selects_active && matches(entry) && !entry.second.lease.get_expiry();
+        return selects_active && matches(entry) && !entry.second.was_leased;
       });
       forget_membership(
           (unleased != newest ? unleased : std::ranges::find_if(memberships_, matches))->first);
@@ -117,6 +117,7 @@ void WitnessState::write_memberships(proto::StoredState& record) const {
       stored.set_table_position(*membership.table_position);
     }
     stored.set_has_successor(membership.has_successor);
+    stored.set_was_leased(membership.was_leased);
     stored.set_retirement_mark(membership.retirement_mark);
   }
   if (last_forgotten_id_) {
@@ -133,6 +134,7 @@ bool WitnessState::merge_record(const proto::StoredState& record, bool is_snapsh
         .table_position =
             stored.has_table_position() ? std::optional(stored.table_position()) : std::nullopt,
         .has_successor = stored.has_successor(),
+        .was_leased = stored.was_leased(),
         .retirement_mark = stored.retirement_mark()};
   }
   if (record.has_forgotten_history()) {

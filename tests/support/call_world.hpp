@@ -330,7 +330,7 @@ struct CallClient final : CallNode,
     }
     complete_later(callback, result, 2);
   }
-  void confirm_ticket(TimePoint, const crypto::Ticket&, std::uint32_t,
+  void confirm_ticket(TimePoint, const crypto::Ticket&, const overlay::DeviceState&,
                       overlay::Callback<>) override {}
 
   void fetch_location_hint(TimePoint, UserId target,

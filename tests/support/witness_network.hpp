@@ -206,7 +206,7 @@ struct WitnessNetwork : private Node {
 
   Result<> confirm_ticket(WitnessNode& device, std::uint32_t list_version = 0) {
     return run_request<void>([&](auto callback) {
-      device.client->confirm_ticket(network.now, device.ticket, list_version, callback);
+      device.client->confirm_ticket(network.now, device.ticket, {list_version}, callback);
     });
   }
 

@@ -1,33 +1,27 @@
 #include <gtest/gtest.h>
 
-#include "witness/witness_state.hpp"
+#include "witness_fixture.hpp"
 
-namespace cedarline::witness {
+namespace cedarline::test {
 namespace {
 
-bool keeps_oldest_roster(bool has_lease) {
-  constexpr TimePoint now{1h};
-  constexpr RosterId oldest_id{.position = 1};
-  SeededRandom random(1);
-  WitnessState state;
-  Lease& lease = state.add_membership(oldest_id, {})->lease;
-  if (has_lease) {
-    lease.handle_renewal(lease.offer_nonce(now, random));
+/// The parameter says whether the witness restarts, which ends its lease.
+struct MembershipLimitTest : testing::TestWithParam<bool>, WitnessFixture {};
+
+TEST_P(MembershipLimitTest, AbandonedSuccessorsDoNotDisplaceARosterThatHasHadALease) {
+  join_roster();
+  if (GetParam()) {
+    start_process();
   }
-  for (std::uint64_t count = 0; count < WitnessState::active_memberships_max; ++count) {
-    EXPECT_NE(state.add_membership({.position = oldest_id.position + 1 + count}, {}), nullptr);
+  for (std::uint64_t count = 0; count < 2 * witness::WitnessState::active_memberships_max;
+       ++count) {
+    EXPECT_TRUE(send_directive(make_directive({.position = roster.position + 1 + count})));
   }
-  return state.find_membership(oldest_id) != nullptr;
+  EXPECT_TRUE(send_fence(ann, 2));
+  EXPECT_EQ(ask_for_callee(ann, 2), witness::Verdict::granted);
 }
 
-TEST(MembershipLimitTest, AbandonedSuccessorsDoNotDisplaceALeasedRoster) {
-  EXPECT_TRUE(keeps_oldest_roster(true));
-}
-
-// journal/judging-witnesses.md. A restart ends the lease that marks the live roster.
-TEST(MembershipLimitTest, ExpectedFailureAbandonedSuccessorsDoNotDisplaceARosterAfterARestart) {
-  EXPECT_TRUE(keeps_oldest_roster(false));
-}
+INSTANTIATE_TEST_SUITE_P(Restarts, MembershipLimitTest, testing::Bool());
 
 }  // namespace
-}  // namespace cedarline::witness
+}  // namespace cedarline::test

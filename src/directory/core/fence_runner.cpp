@@ -125,8 +125,7 @@ std::optional<FenceRunner::Batch> FenceRunner::take_due_batch(TimePoint now, std
         retransmission_backoff.get_limit(end_time == run.due_time ? 0 : run.transmission_count);
     ++run.transmission_count;
     schedule_run(user, run, std::min(now + delay, end_time > now ? end_time : no_deadline));
-    batch.floors.add_users(to_underlying(user));
-    batch.floors.add_login_epochs(run.fence.login_epoch);
+    add_floor(batch.floors, {user, run.fence.login_epoch, run.fence.installation_tag});
     sent.fences.emplace_back(user, run.fence.position);
   }
   next_batch_time_ = sent.fences.size() < directive_fences_max ? now + batch_interval : now;

@@ -1,7 +1,6 @@
 #include "directory/core/floor_journal.hpp"
 
 #include "directory/core/store_format.hpp"
-#include "protocol/directory/directive.hpp"
 
 namespace cedarline::directory {
 namespace {
@@ -19,16 +18,17 @@ FloorJournal::FloorJournal(KeyValueStore& store, std::size_t size_max)
       first_position_ = get_key_number(key);
     }
     wire::Reader reader = open_versioned_value(value, "a floor");
-    floors_.push_back({reader.read<UserId>(), reader.read<std::uint32_t>()});
+    floors_.push_back({reader.read<UserId>(), reader.read<std::uint32_t>(), reader.read<std::uint32_t>(), reader.read<std::uint32_t>()});
     check_stored_value(reader.is_complete() && get_key_number(key) == get_position(), "a floor");
   });
 }
 
-std::uint64_t FloorJournal::add_floor(UserId user, std::uint32_t login_epoch) {
-  floors_.push_back({user, login_epoch});
+std::uint64_t FloorJournal::add_floor(const Floor& floor) {
+  floors_.push_back(floor);
   wire::Writer value;
+  value.write(format_version, floor.user, floor.login_epoch, floor.installation_tag, floor.list_version);
   store_.put_value(encode_store_key(KeyPrefix::floor, get_position()),
-                   value.write(format_version, user, login_epoch).get_view());
+                   value.get_view());
   if (floors_.size() > size_max_) {
     floors_.pop_front();
     store_.erase_value(encode_store_key(KeyPrefix::floor, first_position_++));
@@ -45,12 +45,11 @@ std::optional<proto::TableUpdate> FloorJournal::build_update(const UserRange& ra
   update.set_previous_position(position);
   proto::Floors& floors = *update.mutable_floors();
   const std::uint64_t last_position = std::min(get_position(), position + scanned_floors_max);
-  for (; position < last_position && std::cmp_less(floors.users_size(), directive_floors_max);
+  for (; position < last_position && has_room_for_floor(floors);
        ++position) {
     const Floor& floor = floors_[position + 1 - first_position_];
     if (floor.login_epoch != 0 && range.contains(floor.user)) {
-      floors.add_users(to_underlying(floor.user));
-      floors.add_login_epochs(floor.login_epoch);
+      directory::add_floor(floors, floor);
     }
   }
   update.set_position(position);

@@ -4,7 +4,7 @@
 
 #include "directory/core/storage.hpp"
 #include "directory/core/user_range.hpp"
-#include "protocol/directory/directive.pb.h"
+#include "protocol/directory/directive.hpp"
 
 namespace cedarline::directory {
 
@@ -12,14 +12,14 @@ namespace cedarline::directory {
 /// catches up without loading its table again.
 class FloorJournal {
  public:
-  /// 16 MB. It lasts for hours at 30M users online.
+  /// 24 MB. It lasts for hours at 30M users online.
   static constexpr std::size_t default_size_max = 1'000'000;
 
   explicit FloorJournal(KeyValueStore& store, std::size_t size_max = default_size_max);
 
   /// Both return the new position.
-  std::uint64_t add_floor(UserId user, std::uint32_t login_epoch);
-  std::uint64_t add_roster() { return add_floor(UserId{}, 0); }
+  std::uint64_t add_floor(const Floor& floor);
+  std::uint64_t add_roster() { return add_floor({}); }
   std::uint64_t get_position() const { return first_position_ + floors_.size() - 1; }
 
   /// Returns as many floors after `position` as a directive holds, or nothing if some are erased.
@@ -27,15 +27,10 @@ class FloorJournal {
                                                  std::uint64_t position) const;
 
  private:
-  struct Floor {
-    UserId user{};
-    /// 0 for a roster.
-    std::uint32_t login_epoch = 0;
-  };
-
   KeyValueStore& store_;
   std::size_t size_max_;
   std::uint64_t first_position_ = 1;
+  /// That of a roster is empty.
   std::deque<Floor> floors_;
 };
 

@@ -29,12 +29,16 @@ proto::TablePage build_page(const ReplicatedState& state, const UserRange& range
   page.set_position(state.get_rosters().get_journal().get_position());
   for (const SessionRow* row :
        state.get_sessions().list_rows(range.first, range.last, directive_floors_max + 1)) {
-    if (std::cmp_equal(page.floors().users_size(), directive_floors_max)) {
+    if (!has_room_for_floor(page.floors())) {
       page.set_last_user(to_underlying(row->user) - 1);
-    } else {
-      page.mutable_floors()->add_users(to_underlying(row->user));
-      page.mutable_floors()->add_login_epochs(row->epoch);
+      break;
     }
+    // The installation and the account's own offset would each need a read of the store.
+    const std::uint32_t list_version = state.get_version_offsets().minimum + row->list_version;
+    add_floor(*page.mutable_floors(),
+              {.user = row->user,
+               .login_epoch = row->epoch,
+               .list_version = row->has_blocked_users != 0 ? list_version : 0});
   }
   return page;
 }
@@ -100,6 +104,17 @@ std::vector<UserId> RosterMonitor::update_erasures(TimePoint now) {
 void RosterMonitor::announce_successor(TimePoint now) {
   if (!std::exchange(has_successor_, true)) {
     poll_members_now(now);
+  }
+}
+
+// A member with an open directive is polled again when it answers.
+void RosterMonitor::expedite_update(TimePoint now) {
+  loading_members_.set();
+  for (MemberState& member : members_) {
+    if (member.unanswered_count == 0) {
+      member.due_time = std::min(member.due_time, std::max(now, member.send_time + burst_interval));
+      member_timeout_ = std::min(member_timeout_, member.due_time);
+    }
   }
 }
 

@@ -79,6 +79,8 @@ class RosterMonitor {
   std::vector<UserId> update_erasures(TimePoint now);
   /// Tells the members that the roster has a successor.
   void announce_successor(TimePoint now);
+  /// Sends the journal's new floors now, whatever this replica's rank.
+  void expedite_update(TimePoint now);
   void poll_directives(TimePoint now, const Inputs& inputs, std::vector<OutgoingDirective>& output);
   TimePoint poll_timeout() const { return std::min(fences_.poll_timeout(), member_timeout_); }
 

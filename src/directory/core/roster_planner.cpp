@@ -211,7 +211,7 @@ std::vector<MemberOption> RosterPlanner::list_options(const View& view, const Us
   for (std::size_t index = 0; index < candidates.size() && options.size() < options_max; ++index) {
     const WitnessCandidate& candidate = candidates[(offset + index) % candidates.size()];
     if (pool.is_available(candidate) && !used_keys.contains(candidate.key) &&
-        !exclusions_.contains(candidate.user) &&
+        !exclusions_.contains(candidate.key) &&
         !view.state.get_settings().is_banned(candidate.user, candidate.address)) {
       options.push_back({candidate});
     }
@@ -245,7 +245,7 @@ std::optional<proto::RosterCommand> RosterPlanner::review_unleased_roster(
     return std::nullopt;
   }
   for (const MemberState& member : monitor.get_members() | std::views::filter(has_failed)) {
-    exclusions_[member.user] = view.now + exclusion_duration;
+    exclusions_[member.key] = view.now + exclusion_duration;
   }
   proto::RosterCommand command;
   command.set_position(monitor.get_roster().position());
@@ -293,7 +293,7 @@ std::optional<proto::RosterCommand> RosterPlanner::review_roster(const View& vie
   }
   for (const MemberOption& option : options) {
     if (option.membership == Membership::failed) {
-      exclusions_[option.candidate.user] = view.now + exclusion_duration;
+      exclusions_[option.candidate.key] = view.now + exclusion_duration;
     }
   }
   return build_creation(view.state, splits ? get_first_half(own_range) : own_range, members);

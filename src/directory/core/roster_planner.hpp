@@ -42,7 +42,7 @@ class RosterPlanner {
                                          const RosterMonitor* predecessor) const;
 
   /// Until when each account is not chosen, because it has failed as a member.
-  std::map<UserId, TimePoint> exclusions_;
+  std::map<crypto::PublicKey, TimePoint> exclusions_;
   std::uint64_t last_reviewed_position_ = 0;
   bool is_urgent_turn_ = false;
   std::vector<std::uint64_t> unleased_positions_;

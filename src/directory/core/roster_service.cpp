@@ -81,6 +81,11 @@ bool RosterService::handle_entry(TimePoint now, const RosterEvents& events) {
   for (const UserId user : events.fence_users) {
     update_fence(now, user);
   }
+  for (const UserId user : events.blocking_users) {
+    for (const proto::LiveRoster* roster : table_.list_covering_rosters(user)) {
+      monitors_.at(roster->position()).expedite_update(now);
+    }
+  }
   const TimePoint previous_timeout = timeout_;
   publish_timeout();
   return timeout_.load() < previous_timeout;

@@ -48,7 +48,7 @@ RosterTable::RosterTable(KeyValueStore& store, std::uint32_t history_number)
                     [this](ByteView key, ByteView value) {
                       wire::Reader reader = open_versioned_value(value, "a fence");
                       fences_[UserId{get_key_number(key)}] = {reader.read<std::uint32_t>(),
-                                                              reader.read<std::uint64_t>()};
+                                                              reader.read<std::uint64_t>(), reader.read<std::uint32_t>()};
                       check_stored_value(reader.is_complete(), "a fence");
                     });
   update_unsettled_ranges();
@@ -107,17 +107,25 @@ bool RosterTable::is_fence_needed(UserId user, std::uint64_t position) const {
   return !is_settled(user) || !list_covering_rosters(user, position).empty();
 }
 
-void RosterTable::start_fence(UserId user, std::uint32_t login_epoch, bool is_first_login) {
+void RosterTable::add_list_floor(const Floor& floor) {
+  if (summary_.last_roster_position() != 0) {
+    journal_.add_floor(floor);
+    events_.blocking_users.push_back(floor.user);
+  }
+}
+
+void RosterTable::start_fence(const Floor& floor, bool is_first_login) {
+  const UserId user = floor.user;
   // A first login replaces nothing, unless a lost part of the log has issued a certificate.
   if (summary_.last_roster_position() == 0 || (is_first_login && is_settled(user))) {
     return;
   }
-  const Fence fence{login_epoch, journal_.add_floor(user, login_epoch)};
+  const Fence fence{floor.login_epoch, journal_.add_floor(floor), floor.installation_tag};
   if (is_fence_needed(user, fence.position)) {
     fences_[user] = fence;
     wire::Writer value;
     store_.put_value(encode_store_key(KeyPrefix::fence, to_underlying(user)),
-                     value.write(format_version, fence.login_epoch, fence.position).get_view());
+                     value.write(format_version, fence.login_epoch, fence.position, fence.installation_tag).get_view());
     events_.fence_users.push_back(user);
   }
 }

@@ -23,6 +23,8 @@ namespace cedarline::directory {
 struct Fence {
   std::uint32_t login_epoch = 0;
   std::uint64_t position = 0;
+  /// See Floor.
+  std::uint32_t installation_tag = 0;
 };
 
 /// What one log entry has done, for the parts of a replica that keep timers.
@@ -36,8 +38,10 @@ struct RosterEvents {
   std::vector<Renewal> renewals;
   /// The users whose fence has started or ended.
   std::vector<UserId> fence_users;
+  /// The users who have added a block.
+  std::vector<UserId> blocking_users;
 
-  bool is_empty() const { return !has_roster_change && fence_users.empty(); }
+  bool is_empty() const { return !has_roster_change && fence_users.empty() && blocking_users.empty(); }
 };
 
 class RosterTable {
@@ -49,7 +53,9 @@ class RosterTable {
   RosterTable(KeyValueStore& store, std::uint32_t history_number);
 
   /// Follows each rise of a login epoch, which is the floor. It replaces an unfinished fence.
-  void start_fence(UserId user, std::uint32_t login_epoch, bool is_first_login);
+  void start_fence(const Floor& floor, bool is_first_login);
+  /// Follows a block. Nothing waits for the witnesses: only a rolled-back device needs them for it.
+  void add_list_floor(const Floor& floor);
   /// Returns whether the command has taken effect.
   bool apply_command(const proto::RosterCommand& command);
   RosterEvents take_events() { return std::exchange(events_, {}); }

@@ -110,6 +110,8 @@ class AttachmentSet {
 
   /// What the directory tells callers.
   overlay::AddressList location_hint;
+  /// From when the session has a presence record. A restored one has none until it is confirmed.
+  TimePoint publication_time = no_deadline;
 
  private:
   bool is_usable(const Attachment& entry) const;

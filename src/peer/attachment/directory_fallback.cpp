@@ -130,6 +130,11 @@ void DirectoryFallback::update_notice_holders(TimePoint now, bool is_hint_stale)
 }
 
 void DirectoryFallback::update_requests(TimePoint now) {
+  const overlay::SessionInfo* session = directory_.get_session();
+  attachments_.publication_time =
+      session == nullptr || session->confirmation == overlay::Confirmation::none
+          ? no_deadline
+          : std::min(attachments_.publication_time, now);
   const bool is_attached = attachments_.count_entries(&Attachment::is_healthy) > 0;
   if (attachments_.count_entries(has_answered) > 0) {
     early_fetch_time_ = no_deadline;

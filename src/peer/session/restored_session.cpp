@@ -75,11 +75,21 @@ void Session::complete_resume_request(directory::ResumeRequest& request) const {
   }
 }
 
-void Session::handle_witness_confirmation(TimePoint now) {
+void Session::handle_confirmation(TimePoint now) {
   if (active_ && !is_session_reported()) {
     active_->info.confirmation = Confirmation::witnesses;
     report_sign_in(now);
     context_.broadcast.handle_change(now, Change::session_confirmed);
+  }
+}
+
+void Session::handle_witnessed_takeover(TimePoint now) {
+  if (sign_in_.is_resuming() && !has_grant()) {
+    sign_in_.fail_resume(now, {ErrorCode::superseded});
+  } else if (is_session_reported()) {
+    handle_superseded(now);
+  } else if (active_) {
+    end_session(now, Change::superseded);
   }
 }
 
@@ -137,8 +147,9 @@ void Session::handle_session_seen(TimePoint now, const overlay::SeenSession& ses
     handle_second_process(now);
   } else if (sign_in_.is_resuming() && !is_session_reported()) {
     // The resume's answer gives the cause, and that login may be a lost one.
-    newer_session_ = std::make_unique<overlay::SeenSession>(session);
+    newer_session_ = std::make_unique<NewerSession>(NewerSession{session, active_->info.ticket});
     end_session(now, Change::superseded);
+    context_.links.set_ticket(&newer_session_->ended_ticket);
   } else {
     handle_superseded(now, session.login_tag);
   }

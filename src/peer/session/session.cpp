@@ -276,7 +276,7 @@ void Session::handle_grant(TimePoint now, const directory::SignInGrant& grant) {
     active_->info.supernodes = std::vector<Address>();
   }
   if (const auto newer_session = std::exchange(newer_session_, nullptr)) {
-    handle_session_seen(now, *newer_session);
+    handle_session_seen(now, newer_session->session);
   }
   queue_.send_next_request(now);
   if (device_store_.get_replica_choice().rtt_ms == 0 ||
@@ -349,6 +349,10 @@ void Session::handle_change(TimePoint now, Change change) {
     if (sign_in_.is_in_progress()) {
       sign_in_.handle_reconnection(now);
     }
+  }
+  if (change == Change::network_changed && newer_session_ && !active_) {
+    // Supernodes refuse even a tunnel to a link whose ticket is of a retired key.
+    context_.links.set_ticket(nullptr);
   }
   if (change == Change::network_changed) {
     client_.refresh_keys(now);

@@ -55,8 +55,18 @@ class Session final : public overlay::Component,
   /// A replacement waits until the dial has ended.
   void set_dialling(bool is_dialling) { is_dialling_ = is_dialling; }
 
-  /// Enough witnesses have confirmed the ticket of the session.
-  void handle_witness_confirmation(TimePoint now);
+  bool is_waiting_for_slot() const { return sign_in_.is_resuming() && sign_in_.is_waiting_for_slot(); }
+  bool is_attached_before_grant() const { return active_ && !active_->attachments.empty(); }
+  /// Enough witnesses, or the directory without a grant, have confirmed the ticket of the session.
+  void handle_confirmation(TimePoint now);
+  /// The witnesses hold a later login of another installation.
+  void handle_witnessed_takeover(TimePoint now);
+  /// Returns the ticket of a restored session that a newer one has ended, while the resume has yet
+  /// to give the cause; otherwise null.
+  const crypto::Ticket* get_unexplained_ticket() const {
+    return newer_session_ && !active_ && sign_in_.is_resuming() ? &newer_session_->ended_ticket : nullptr;
+  }
+  std::uint64_t get_installation_id() const { return device_store_.get_record().installation_id; }
   /// Another ticket of this login has a process counter that is at least this session's.
   void handle_second_process(TimePoint now);
   /// A command needs the grant, so a resume in the background does not wait for its back-off.
@@ -145,6 +155,12 @@ class Session final : public overlay::Component,
     link::SessionId get_id() const { return {info.ticket.claims.user, info.ticket.claims.epoch}; }
   };
 
+  struct NewerSession {
+    overlay::SeenSession session;
+    /// Of the restored session. Links present it, so that supernodes ask the witnesses.
+    crypto::Ticket ended_ticket;
+  };
+
   enum class RequestKind : std::uint8_t { read, write, sign_out };
 
   AccountCommands& get_account_commands();
@@ -226,7 +242,7 @@ class Session final : public overlay::Component,
   std::unique_ptr<KeyRenewal> renewal_;
   std::optional<UserId> call_party_;
   /// The highest session of this user that the resume in progress has yet to explain.
-  std::unique_ptr<overlay::SeenSession> newer_session_;
+  std::unique_ptr<NewerSession> newer_session_;
   /// Until the first resume of this process has stored its counter.
   bool may_restore_session_ = false;
   bool is_dialling_ = false;

@@ -1,41 +1,91 @@
 #include "peer/session/ticket_confirmer.hpp"
 
 #include "base/backoff.hpp"
+#include "protocol/directory/directive.hpp"
 
 namespace cedarline::peer {
 namespace {
 
 /// A distant directory grants a resume within this time, unless it must wait for a slot.
 constexpr Duration resume_overdue_delay = 700ms;
+/// If the link has only just come up, the first attachment overtakes the resume's answer.
+constexpr Duration attachment_delay = 200ms;
 /// The list is stored by then, and a series of blocks shares one request.
 constexpr Duration block_confirmation_delay = 1s;
 constexpr Backoff retry_backoff{.initial = 1s, .maximum = 30s};
+/// With 200 clients for each supernode, and 80,000 for each roster, a witness gets at most 32
+/// requests a second that nothing waits for, even if all restart at once. That is 35 kbit/s.
+constexpr Duration background_window_per_supernode = 6250ms;
+constexpr std::uint32_t supernodes_per_roster = 400;
 
 }  // namespace
 
 void TicketConfirmer::handle_change(TimePoint now, overlay::Change change) {
   using enum overlay::Change;
   const overlay::SessionInfo* session = session_.get_session();
-  if (session == nullptr || change == signed_in) {
+  if (change == signed_in || change == signed_out || change == superseded) {
     ++session_count_;
     failure_count_ = 0;
     request_time_ = no_deadline;
+    overdue_time_ = now + resume_overdue_delay;
+    is_attached_ = is_shown_ = false;
   }
-  if (session != nullptr && change == signed_in && !session_.has_grant()) {
-    request_time_ = now + resume_overdue_delay;
-  } else if (session != nullptr && session->is_resumed &&
-             (change == signed_in || (change == session_resumed && request_time_ != no_deadline))) {
-    // Nothing waits for the witnesses, so a storm's requests are spread.
-    request_time_ = now + session_.draw_request_delay();
-  } else if (session != nullptr && change == user_blocked) {
+  if (session == nullptr) {
+    if (change == superseded && session_.get_unexplained_ticket() != nullptr) {
+      request_time_ = overdue_time_;
+    }
+  } else if (change == attachments_changed && !session_.is_session_reported()) {
+    if (!std::exchange(is_attached_, session_.is_attached_before_grant()) && is_attached_) {
+      request_time_ = std::max(overdue_time_, now + attachment_delay);
+    }
+  } else if ((change == signed_in || change == session_resumed) && session_.has_grant() &&
+             session->is_resumed && !is_shown_) {
+    schedule_background_request(now);
+  } else if (change == user_blocked) {
     request_time_ = std::min(request_time_, now + block_confirmation_delay);
   }
 }
 
+void TicketConfirmer::schedule_background_request(TimePoint now) {
+  const std::uint32_t supernode_count =
+      std::clamp(session_.get_supernode_count_at_grant(), 1U, supernodes_per_roster);
+  request_time_ = now + random_.draw_duration({}, supernode_count * background_window_per_supernode);
+}
+
 void TicketConfirmer::handle_timeout(TimePoint now) {
   request_time_ = no_deadline;
+  if (session_.get_session() == nullptr || session_.is_session_reported() ||
+      !session_.is_waiting_for_slot()) {
+    ask_witnesses(now);
+    return;
+  }
+  // A read costs the directory far less than 31 signatures cost the pool.
+  session_.validate_session(
+      now, std::nullopt, {urgent_schedule},
+      [this, session_count = session_count_](TimePoint time, const Result<>& result) {
+        if (session_count != session_count_ || session_.is_session_reported()) {
+          return;
+        }
+        if (result) {
+          schedule_background_request(time);
+          session_.handle_confirmation(time);
+        } else {
+          ask_witnesses(time);
+        }
+      });
+}
+
+void TicketConfirmer::ask_witnesses(TimePoint now) {
+  const overlay::SessionInfo* session = session_.get_session();
+  const crypto::Ticket* ticket =
+      session != nullptr ? &session->ticket : session_.get_unexplained_ticket();
+  if (ticket == nullptr) {
+    return;
+  }
+  is_shown_ = true;
   witnesses_.confirm_ticket(
-      now, session_.get_session()->ticket, get_list_version_(),
+      now, *ticket,
+      {get_list_version_(), directory::get_installation_tag(session_.get_installation_id())},
       [this, session_count = session_count_](TimePoint time, const Result<>& result) {
         if (session_count == session_count_) {
           handle_result(time, result);
@@ -45,8 +95,10 @@ void TicketConfirmer::handle_timeout(TimePoint now) {
 
 void TicketConfirmer::handle_result(TimePoint now, const Result<>& result) {
   if (result) {
-    session_.handle_witness_confirmation(now);
+    session_.handle_confirmation(now);
   } else if (result.error().code == ErrorCode::superseded) {
+    session_.handle_witnessed_takeover(now);
+  } else if (result.error().code == ErrorCode::stale_state) {
     session_.handle_second_process(now);
   } else if (!session_.is_session_reported()) {
     request_time_ = now + retry_backoff.draw_delay(random_, failure_count_++, 0.5);

@@ -8,6 +8,8 @@ namespace cedarline::peer {
 /// Shows the witnesses the ticket of a resumed or restored session. They then refuse the device's
 /// earlier processes, and their answer confirms a session whose resume is overdue. After a block
 /// they learn the list's version, so that a rolled-back state directory cannot forget it.
+/// While the resume only waits for its slot, the directory confirms the session instead.
+/// If a restored session has ended for a newer one, they say whether that is another device's.
 class TicketConfirmer final : public overlay::Component {
  public:
   using ListVersionSource = std::function<std::uint32_t()>;
@@ -24,6 +26,8 @@ class TicketConfirmer final : public overlay::Component {
   TimePoint poll_timeout() const override { return request_time_; }
 
  private:
+  void schedule_background_request(TimePoint now);
+  void ask_witnesses(TimePoint now);
   void handle_result(TimePoint now, const Result<>& result);
 
   Random& random_;
@@ -31,9 +35,14 @@ class TicketConfirmer final : public overlay::Component {
   overlay::WitnessService& witnesses_;
   ListVersionSource get_list_version_;
   TimePoint request_time_ = no_deadline;
+  /// Of the resume.
+  TimePoint overdue_time_;
   /// Advances with each session, which voids the answer that is due to the previous one.
   std::uint32_t session_count_ = 0;
-  std::uint32_t failure_count_ = 0;
+  std::uint16_t failure_count_ = 0;
+  bool is_attached_ = false;
+  /// The WitnessService has this session's ticket, and repeats it by itself.
+  bool is_shown_ = false;
 };
 
 }  // namespace cedarline::peer

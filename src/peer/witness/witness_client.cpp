@@ -19,12 +19,14 @@ constexpr Duration retransmit_interval_min = 100ms;
 constexpr Duration confirmation_interval_min = 1500ms;
 constexpr Backoff repetition_backoff{20s, 30min};
 
-Result<WitnessPermit> convert_verdict(Verdict verdict, TimePoint first_send_time) {
+Result<WitnessPermit> convert_verdict(Verdict verdict, witness::Purpose purpose, TimePoint first_send_time) {
   switch (verdict) {
     case Verdict::granted:
       return WitnessPermit{first_send_time + witness::permit_lifetime};
     case Verdict::callee_superseded:
-      return make_error(ErrorCode::superseded, "the witnesses hold a later session of this user");
+      return make_error(purpose == witness::Purpose::ring ? ErrorCode::superseded : ErrorCode::stale_state, "the witnesses hold a later session of this user");
+    case Verdict::taken_over:
+      return make_error(ErrorCode::superseded, "the witnesses hold a later login of another device");
     case Verdict::caller_superseded:
       return make_error(ErrorCode::cancelled, "the witnesses hold a later session of the caller");
     case Verdict::list_outdated:
@@ -45,23 +47,29 @@ void WitnessClient::request_permit(TimePoint now, const link::SessionId& caller,
 }
 
 void WitnessClient::confirm_ticket(TimePoint now, const crypto::Ticket& ticket,
-                                   std::uint32_t list_version, overlay::Callback<> callback) {
+                                   const overlay::DeviceState& device, overlay::Callback<> callback) {
   stop_repetitions();
-  add_request(now, {.inquiry = make_confirmation(ticket, list_version),
+  const std::vector<Address> cached_supernodes = is_superseded_ ? attachments_.sample_supernodes(attachments_max) : std::vector<Address>();
+  add_request(now, {.inquiry = make_confirmation(ticket, device),
                     .callback =
                         [callback = std::move(callback)](TimePoint now,
                                                          const Result<WitnessPermit>& result) {
                           callback(now, result.map([](const WitnessPermit& /*permit*/) {}));
                         },
-                    .repetition_count = 0});
+                    .repetition_count = is_superseded_ ? std::nullopt : std::optional(0),
+ .cached_supernodes = {cached_supernodes.begin(), cached_supernodes.end()}});
+}
+
+const overlay::AddressList& WitnessClient::list_supernodes(const Request& request) const {
+  return request.cached_supernodes.empty() ? attachments_.get_attachments() : request.cached_supernodes;
 }
 
 witness::Inquiry WitnessClient::make_confirmation(const crypto::Ticket& ticket,
-                                                  std::uint32_t list_version) {
+const overlay::DeviceState& device) {
   const link::SessionId session{ticket.claims.user, ticket.claims.epoch};
   const witness::Question question{witness::Purpose::confirmation,
                                    context_.random.draw_bytes<sizeof(witness::Nonce)>(), session,
-                                   session, list_version};
+                                   session, device.list_version, device.installation_tag};
   return {question,
           witness::sign_ticket_proof(context_.suite, context_.keys.signing, ticket, question)};
 }
@@ -84,7 +92,10 @@ void WitnessClient::stop_repetitions() {
 
 void WitnessClient::handle_change(TimePoint now, overlay::Change change) {
   if (change == overlay::Change::signed_out || change == overlay::Change::superseded) {
+    is_superseded_ = change == overlay::Change::superseded;
     stop_repetitions();
+  } else if (change == overlay::Change::signed_in) {
+    is_superseded_ = false;
   } else if (change == overlay::Change::attachments_changed) {
     for (Request& request : requests_) {
       if (request.send_time == no_deadline) {
@@ -100,7 +111,7 @@ void WitnessClient::send_inquiry(TimePoint now, Request& request) {
   wire::Writer payload;
   witness::write_inquiry(payload, request.inquiry);
   bool has_new_source = false;
-  for (const Address& supernode : attachments_.get_attachments()) {
+  for (const Address& supernode : list_supernodes(request)) {
     if (std::ranges::count(request.sources, supernode, &Source::supernode) == 0) {
       if (std::exchange(has_new_source, true)) {
         continue;
@@ -112,7 +123,7 @@ void WitnessClient::send_inquiry(TimePoint now, Request& request) {
                         payload.get_view(), request.deadline);
   }
   request.last_send_time = now;
-  request.send_time = attachments_.get_attachments().empty()
+  request.send_time = list_supernodes(request).empty()
                           ? no_deadline
                           : now + compute_retransmit_interval(now, request);
 }
@@ -156,7 +167,7 @@ void WitnessClient::handle_part(TimePoint now, RequestIterator request, Source& 
   const bool is_first_answer = !std::exchange(source.has_answered, true);
   source.has_no_roster = part.has_no_roster();
   if (source.has_no_roster) {
-    if (std::ranges::all_of(attachments_.get_attachments(), [&](const Address& supernode) {
+    if (std::ranges::all_of(list_supernodes(*request), [&](const Address& supernode) {
           return std::ranges::any_of(request->sources, [&](const Source& other) {
             return other.supernode == supernode && other.has_no_roster;
           });
@@ -180,7 +191,7 @@ void WitnessClient::handle_part(TimePoint now, RequestIterator request, Source& 
   if (!decision) {
     return;
   }
-  const auto result = convert_verdict(decision->verdict, request->first_send_time.value());
+  const auto result = convert_verdict(decision->verdict, request->inquiry.question.purpose, request->first_send_time.value());
   if (!result || !request->repetition_count || decision->signer_count >= witness::fence_quorum) {
     finish_request(now, request, result);
   } else if (const auto callback = std::exchange(request->callback, nullptr)) {
@@ -200,8 +211,9 @@ void WitnessClient::finish_request(TimePoint now, RequestIterator request,
 void WitnessClient::handle_deadline(TimePoint now, RequestIterator request) {
   if (const auto count = request->repetition_count) {
     const TimePoint send_time = now + repetition_backoff.draw_delay(context_.random, *count, 0.5);
+    const witness::Question& question = request->inquiry.question;
     requests_.push_back({.inquiry = make_confirmation(request->inquiry.proof.value().ticket,
-                                                      request->inquiry.question.list_version),
+                                                      {question.list_version, question.installation_tag}),
                          .deadline = send_time + command_timeout,
                          .send_time = send_time,
                          .repetition_count = *count + 1});

@@ -19,7 +19,7 @@ class WitnessClient final : public overlay::Component,
   void request_permit(TimePoint now, const link::SessionId& caller, const link::SessionId& callee,
                       std::uint32_t list_version,
                       overlay::Callback<overlay::WitnessPermit> callback) override;
-  void confirm_ticket(TimePoint now, const crypto::Ticket& ticket, std::uint32_t list_version,
+  void confirm_ticket(TimePoint now, const crypto::Ticket& ticket, const overlay::DeviceState& device,
                       overlay::Callback<> callback) override;
 
   void handle_change(TimePoint now, overlay::Change change) override;
@@ -47,12 +47,15 @@ class WitnessClient final : public overlay::Component,
     std::vector<Source> sources;
     /// Set for a confirmation that continues until a fence's quorum has it.
     std::optional<int> repetition_count;
+    /// They stand in for the attachments once the session has ended.
+    overlay::AddressList cached_supernodes;
   };
 
   using RequestIterator = std::list<Request>::iterator;
 
   void add_request(TimePoint now, Request request);
-  witness::Inquiry make_confirmation(const crypto::Ticket& ticket, std::uint32_t list_version);
+  witness::Inquiry make_confirmation(const crypto::Ticket& ticket, const overlay::DeviceState& device);
+  const overlay::AddressList& list_supernodes(const Request& request) const;
   void stop_repetitions();
   void send_inquiry(TimePoint now, Request& request);
   Duration compute_retransmit_interval(TimePoint now, const Request& request);
@@ -71,6 +74,7 @@ class WitnessClient final : public overlay::Component,
   std::optional<link::Port> port_;
   std::list<Request> requests_;
   TimePoint timeout_ = no_deadline;
+  bool is_superseded_ = false;
 };
 
 }  // namespace cedarline::peer

@@ -17,6 +17,13 @@ constexpr std::size_t padding_header_size = 3;
 static_assert(body_offset + report_base_size_max + directive_fences_max * fence_result_size_max +
                   padding_header_size <=
               datagram_size_max);
+constexpr std::size_t floors_size_max = 990;
+/// With its detail, and the growth of the lists' headers.
+constexpr std::size_t floor_size_max = 30;
+/// The other fields of a directive, and those of a page.
+constexpr std::size_t directive_base_size_max = 110;
+static_assert(body_offset + directive_base_size_max + floors_size_max <= datagram_size_max);
+static_assert(directive_fences_max * floor_size_max <= floors_size_max);
 
 wire::Writer encode_signed_content(std::string_view label, const crypto::PublicKey& member_key,
                                    ByteView body) {
@@ -54,12 +61,45 @@ bool are_floors_valid(const proto::Directive& directive, const proto::Floors& fl
                       std::size_t count_max) {
   return floors.users_size() == floors.login_epochs_size() &&
          std::cmp_less_equal(floors.users_size(), count_max) &&
+         std::ranges::all_of(floors.details(), [&](const proto::FloorDetail& detail) {
+           return std::cmp_less(detail.floor_index(), floors.users_size());
+         }) &&
          std::ranges::all_of(floors.users(), [&](std::uint64_t user) {
            return user >= directive.first_user() && user <= directive.last_user();
          });
 }
 
 }  // namespace
+
+bool has_room_for_floor(const proto::Floors& floors) {
+  return std::cmp_less(floors.users_size(), directive_floors_max) &&
+         floors.ByteSizeLong() + floor_size_max <= floors_size_max;
+}
+
+void add_floor(proto::Floors& floors, const Floor& floor) {
+  if (floor.has_detail()) {
+    proto::FloorDetail& detail = *floors.add_details();
+    detail.set_floor_index(floors.users_size());
+    detail.set_installation_tag(floor.installation_tag);
+    detail.set_list_version(floor.list_version);
+  }
+  floors.add_users(to_underlying(floor.user));
+  floors.add_login_epochs(floor.login_epoch);
+}
+
+std::vector<Floor> list_floors(const proto::Floors& floors) {
+  std::vector<Floor> list;
+  list.reserve(floors.users_size());
+  for (int index = 0; index < floors.users_size(); ++index) {
+    list.push_back({UserId{floors.users(index)}, floors.login_epochs(index)});
+  }
+  for (const proto::FloorDetail& detail : floors.details()) {
+    Floor& floor = list.at(detail.floor_index());
+    floor.installation_tag = detail.installation_tag();
+    floor.list_version = detail.list_version();
+  }
+  return list;
+}
 
 wire::Writer encode_directive(const crypto::Suite& suite, const crypto::SigningKeyPair& ticket_keys,
                               const crypto::PublicKey& member_key, proto::Directive directive) {

@@ -3,7 +3,9 @@
 
 #include <optional>
 #include <span>
+#include <vector>
 
+#include "base/ids.hpp"
 #include "crypto/suite.hpp"
 #include "protocol/directory/directive.pb.h"
 #include "wire/codec.hpp"
@@ -14,6 +16,29 @@ namespace cedarline::directory {
 inline constexpr std::size_t directive_floors_max = 80;
 inline constexpr std::size_t directive_fences_max = 24;
 inline constexpr std::size_t fence_parties_max = 4;
+
+struct Floor {
+  UserId user{};
+  /// The lowest that is valid.
+  std::uint32_t login_epoch = 0;
+  /// Of the state directory whose login has `login_epoch`, or 0.
+  std::uint32_t installation_tag = 0;
+  /// An earlier version of the user's lists may lack a block.
+  std::uint32_t list_version = 0;
+
+  bool has_detail() const { return installation_tag != 0 || list_version != 0; }
+};
+
+/// Is 0 only for an unknown installation. Equal tags prove nothing.
+constexpr std::uint32_t get_installation_tag(std::uint64_t installation_id) {
+  return static_cast<std::uint32_t>(installation_id);
+}
+
+/// Returns whether a page or an update with `floors` can take any further floor.
+bool has_room_for_floor(const proto::Floors& floors);
+void add_floor(proto::Floors& floors, const Floor& floor);
+/// `floors` is of a verified directive.
+std::vector<Floor> list_floors(const proto::Floors& floors);
 
 /// `member_key` is signed, but not sent. The datagram is no smaller than its report.
 wire::Writer encode_directive(const crypto::Suite& suite, const crypto::SigningKeyPair& ticket_keys,

@@ -25,6 +25,8 @@ struct Question {
   link::SessionId callee;
   /// Of the callee's stored block list.
   std::uint32_t list_version = 0;
+  /// Only in a confirmation. See directory::get_installation_tag.
+  std::uint32_t installation_tag = 0;
   bool operator==(const Question&) const = default;
 };
 
@@ -33,10 +35,12 @@ enum class Verdict : std::uint8_t {
   granted,
   callee_superseded,
   caller_superseded,
-  /// The callee has confirmed a later list version.
+  /// The callee's lists have had a later version.
   list_outdated,
+  /// Only for a confirmation: the later login is known to be that of another installation.
+  taken_over,
 };
-inline constexpr std::size_t verdict_count = to_underlying(Verdict::list_outdated) + 1;
+inline constexpr std::size_t verdict_count = to_underlying(Verdict::taken_over) + 1;
 
 /// One witness's signed answer. The signature also covers the question and the roster's id.
 struct Attestation {

@@ -191,6 +191,27 @@ TEST_F(RosterTest, MembersThatLeaveForGoodWithinAMinuteBlockNoTakeover) {
   EXPECT_TRUE(device.wait_until_signed_in(1min));
 }
 
+TEST_F(RosterTest, MembersWithNewKeysReplaceTheirOldOnesAtOnce) {
+  add_roster(witness::roster_size + 5);
+  network.run_for(30s);
+  const std::vector<ScriptedWitness*> members = list_latest_members();
+  stop_members(9);
+  // The first successor takes the five spare peers, and keeps four of the absent members.
+  ASSERT_TRUE(wait_until([&] { return load_table().get_last_roster_position() > 1; }, 20s));
+  for (ScriptedWitness* member : members | std::views::take(9)) {
+    member->keys = cluster.suite.derive_signing_keys(cluster.random.draw_bytes<32>());
+    member->tables.clear();
+    member->set_running(true);
+  }
+  EXPECT_TRUE(wait_until(
+      [&] {
+        return std::ranges::all_of(list_latest_members(), [](ScriptedWitness* member) {
+          return member->tables[0].position.has_value();
+        });
+      },
+      30s));
+}
+
 // As when their machines are installed again, and get new machine ids.
 TEST_F(RosterTest, ExpectedFailureUsersSignInWithinTenMinutesAfterElevenMembersVanish) {
   add_signed_in_device("ann");
@@ -310,7 +331,7 @@ TEST(FloorJournalTest, UpdatesChainUntilTheirStartIsErased) {
   MemoryKeyValueStore store;
   directory::FloorJournal journal(store, 200);
   for (std::uint32_t index = 1; index <= 300; ++index) {
-    journal.add_floor(UserId{index % 2}, index);
+    journal.add_floor({UserId{index % 2}, index});
   }
   const directory::FloorJournal loaded(store, 200);
   const witness::UserRange range{UserId{1}, UserId{1}};

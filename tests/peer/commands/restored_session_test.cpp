@@ -241,7 +241,7 @@ TEST_F(RestoredSessionTest, CommandsAtTheStartWaitForTheReplacementAfterAPasswor
   }
 }
 
-TEST_F(RestoredSessionTest, ExpectedFailureCallThatRingsDuringAReplacementContinues) {
+TEST_F(RestoredSessionTest, CallThatArrivesDuringAReplacementRingsTheNewSession) {
   network.filter = [](Packet& packet) {
     if (directory::has_type(packet.datagram, directory::DatagramType::resume_request)) {
       packet.extra_delay = 1s;
@@ -249,8 +249,9 @@ TEST_F(RestoredSessionTest, ExpectedFailureCallThatRingsDuringAReplacementContin
     return !is_tunnelled(packet);
   };
   ann->run_command(make_password_change(password, "new password"));
-  bob->run_command({call, "ann"});
+  EXPECT_EQ(get_outcome(bob->run_command({call, "ann"})), ok);
   network.run_for(2 * reply_deadline);
+  EXPECT_EQ(ann->count_events(EventKind::ringing), 1);
   EXPECT_EQ(ann->count_events(EventKind::call_ended), 0);
 }
 

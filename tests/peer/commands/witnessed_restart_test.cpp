@@ -71,9 +71,148 @@ TEST_F(WitnessedRestartTest, DeviceThatWasReplacedWhileOffIsNotConfirmed) {
   EXPECT_EQ(ann->count_events(EventKind::ringing) + bob->count_events(EventKind::ringing), 0);
   EXPECT_EQ(get_shown_presence(), Presence::offline);
 
+  EXPECT_EQ(ann->count_events(EventKind::superseded), 1);
+
   cluster.restart_replicas();
   network.run_for(40s);
   EXPECT_EQ(ann->count_events(EventKind::superseded), 1);
+}
+
+TEST_F(WitnessedRestartTest, ReplacedDeviceReportsSupersededWhileItsSuccessorRuns) {
+  add_user("ann");
+  kill_replicas();
+  ann->start_process();
+  network.run_for(reply_deadline);
+  EXPECT_EQ(ann->count_events(EventKind::superseded), 1);
+  EXPECT_EQ(ann->count_events(EventKind::signed_in), 0);
+}
+
+TEST_F(WitnessedRestartTest, SnapshotFromBeforeTheDevicesOwnLoginIsNotSuperseded) {
+  const auto snapshot = ann->records;
+  ann->start_process();
+  ASSERT_EQ(get_outcome(ann->run_command(make_sign_in("ann"))), ok);
+  ann->kill_process();
+  kill_replicas();
+  ann->records = snapshot;
+  ann->start_process();
+  EXPECT_FALSE(wait_until_signed_in(*ann, presence_lag_max));
+  EXPECT_EQ(ann->count_events(EventKind::superseded), 0);
+}
+
+/// ann blocks bob and stops at once. Her state directory then returns to before the block.
+class RolledBackBlockTest : public WitnessedRestartTest {
+ protected:
+  void block_and_roll_back() {
+    ann->start_process();
+    ASSERT_TRUE(wait_until_signed_in(*ann));
+    network.run_for(30s);
+    const auto snapshot = ann->records;
+    ASSERT_EQ(get_outcome(ann->run_command({block_user, "bob"})), ok);
+    ann->kill_process();
+    ann->records = snapshot;
+  }
+
+  void expect_no_ring_without_the_directory() {
+    kill_replicas();
+    ann->start_process();
+    network.run_for(20s);
+    EXPECT_NE(get_outcome(bob->run_command({call, "ann"})), ok);
+    EXPECT_EQ(ann->count_events(EventKind::ringing), 0);
+  }
+};
+
+TEST_F(RolledBackBlockTest, BlockedCallerDoesNotRingIfTheDirectoryFailsRightAfterTheBlock) {
+  block_and_roll_back();
+  expect_no_ring_without_the_directory();
+}
+
+TEST_F(RolledBackBlockTest, BlockedCallerDoesNotRingThroughWitnessesThatJoinedLater) {
+  block_and_roll_back();
+  for (std::size_t index = 0; index < 24; ++index) {
+    const std::string name = "successor" + std::to_string(index);
+    cluster.import_account({.name = name}, password);
+    add_user(name, SupernodeMode::always);
+    peers[index].kill_process();
+    network.run_for(index % 6 == 5 ? 1min : 0s);
+  }
+  network.run_for(1min);
+  expect_no_ring_without_the_directory();
+}
+
+TEST_F(WitnessedRestartTest, DeviceWithABlockRingsForOtherCallers) {
+  ann->start_process();
+  ASSERT_EQ(get_outcome(ann->run_command({block_user, "carl"})), ok);
+  kill_replicas();
+  restart_peer(*ann);
+  network.run_for(20s);
+  EXPECT_EQ(get_outcome(bob->run_command({call, "ann"})), ok);
+}
+
+TEST_F(WitnessedRestartTest, FormerContactDoesNotRingAnInvisibleUser) {
+  ann->start_process();
+  ASSERT_EQ(get_outcome(ann->run_command({.kind = set_presence, .presence = Presence::invisible})),
+            ok);
+  network.run_for(30s);
+  const Reply dial = bob->run_command({call, "ann"});
+  ASSERT_EQ(get_outcome(dial), ok);
+  bob->run_command({.kind = hang_up, .call_id = dial.call_id});
+  ASSERT_EQ(get_outcome(bob->run_command({remove_contact, "ann"})), ok);
+  kill_replicas();
+  network.run_for(20s);
+  EXPECT_EQ(get_outcome(bob->run_command({call, "ann"})), ErrorCode::unreachable);
+  EXPECT_EQ(ann->count_events(EventKind::ringing), 1);
+}
+
+/// The parameter is the time from the start of the process to the `sign_in`.
+class UnansweredSignInTest : public WitnessedRestartTest,
+                           public testing::WithParamInterface<Duration> {};
+
+TEST_P(UnansweredSignInTest, DeviceDialsAndRingsWhileItsSignInIsRetried) {
+  kill_replicas();
+  ann->start_process();
+  network.run_for(GetParam());
+  ASSERT_EQ(get_outcome(ann->run_command(make_sign_in("ann"))), ErrorCode::unavailable);
+  for (int round = 0; round < 10; ++round) {
+    network.run_for(3s);
+    WholePeer& caller = round % 2 == 0 ? *ann : *bob;
+    const Reply dial = caller.run_command({call, round % 2 == 0 ? "bob" : "ann"});
+    ASSERT_EQ(get_outcome(dial), ok) << "round " << round;
+    caller.run_command({.kind = hang_up, .call_id = dial.call_id});
+  }
+  ASSERT_EQ(get_outcome(ann->run_command({.kind = set_presence, .presence = Presence::away})), ok);
+  network.run_for(10s);
+  EXPECT_EQ(get_shown_presence(), Presence::away);
+
+  cluster.restart_replicas();
+  EXPECT_TRUE(
+      network.run_until([&] { return get_login_epoch(ann->get_status().epoch) == 2; }, 2min));
+  EXPECT_EQ(ann->get_status().presence, Presence::away);
+  EXPECT_EQ(ann->count_events(EventKind::superseded), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Delays, UnansweredSignInTest, testing::Values(0s, 10s));
+
+TEST_F(WitnessedRestartTest, CallAfterAnUnansweredSignInOfAnotherUserIsNotDialledForThePrevious) {
+  kill_replicas();
+  ann->start_process();
+  ASSERT_TRUE(wait_until_signed_in(*ann));
+  ASSERT_EQ(get_outcome(ann->run_command(make_sign_in("carl"))), ErrorCode::unavailable);
+  EXPECT_NE(get_outcome(ann->run_command({call, "bob"})), ok);
+  EXPECT_EQ(bob->count_events(EventKind::ringing), 0);
+}
+
+TEST_F(WitnessedRestartTest, DeviceRingsWhileTheReplacementOfItsCertificateIsUnanswered) {
+  ann->start_process();
+  ASSERT_TRUE(wait_until_signed_in(*ann));
+  network.run_for(10s);
+  ASSERT_EQ(get_outcome(ann->run_command(make_password_change(password, "new password"))), ok);
+  kill_replicas();
+  for (int round = 0; round < 10; ++round) {
+    const Reply dial = bob->run_command({call, "ann"});
+    ASSERT_EQ(get_outcome(dial), ok) << "round " << round;
+    bob->run_command({.kind = hang_up, .call_id = dial.call_id});
+    network.run_for(1s);
+  }
 }
 
 TEST_F(WitnessedRestartTest, RolledBackDeviceIsNotConfirmed) {

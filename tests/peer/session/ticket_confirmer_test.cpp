@@ -22,6 +22,9 @@ class TicketConfirmerTest : public testing::Test,
     device_.restart_process();
     confirmer_.emplace(cluster.random, device_.get_session(),
                        static_cast<overlay::WitnessService&>(*this), [] { return 1; });
+    run_for(50ms);
+    device_.get_session().set_attachments({{0x0c000001, 5000}});
+    device_.changes.push_back(Change::attachments_changed);
   }
 
   void run_for(Duration duration) {
@@ -51,7 +54,7 @@ class TicketConfirmerTest : public testing::Test,
     ADD_FAILURE() << "no call needs a permit";
   }
   void confirm_ticket(TimePoint /*now*/, const crypto::Ticket& ticket,
-                      std::uint32_t /*list_version*/, overlay::Callback<> callback) override {
+                      const overlay::DeviceState& /*device*/, overlay::Callback<> callback) override {
     shown_epochs_.push_back(ticket.claims.epoch);
     callback_ = std::move(callback);
   }
@@ -90,7 +93,7 @@ TEST_F(TicketConfirmerTest, GrantedSessionShowsItsCounterToo) {
 }
 
 TEST_F(TicketConfirmerTest, VetoEndsTheSessionUntilTheDirectoryHasReplacedItsCertificate) {
-  answer_ = make_error(ErrorCode::superseded, "a later ticket exists");
+  answer_ = make_error(ErrorCode::stale_state, "a later ticket exists");
   run_for(1s);
   EXPECT_EQ(device_.get_session().get_session(), nullptr);
   answer_ = {};

@@ -215,7 +215,7 @@ TEST_F(GatheringTest, ConfirmationContinuesUntilAFencesQuorumHasIt) {
 
 TEST_F(GatheringTest, ReplacedDeviceGetsNoConfirmation) {
   send_fence(lower_user, 2, fence_quorum);
-  EXPECT_EQ(get_error_code(confirm_ticket(callee)), ErrorCode::superseded);
+  EXPECT_EQ(get_error_code(confirm_ticket(callee)), ErrorCode::stale_state);
   EXPECT_EQ(callee.client->poll_timeout(), no_deadline);
 }
 
