@@ -55,6 +55,12 @@ std::uint64_t get_installation_id(const SignInCommand& command) {
   return command.certificate ? command.certificate->installation_id : 0;
 }
 
+bool has_block(const proto::ListChanges& changes) {
+  return std::ranges::any_of(changes.changes(), [](const proto::ListChange& change) {
+    return change.is_block_list() && !change.is_removal();
+  });
+}
+
 void end_session(SessionRow& row) {
   row.owner_id = 0;
   row.session_id = 0;
@@ -233,10 +239,10 @@ void ReplicatedState::apply_sign_in(const SignInCommand& command, std::uint8_t p
   sessions_.put_row(row);
 }
 
-void ReplicatedState::raise_login_epoch(SessionRow& row) {
+void ReplicatedState::raise_login_epoch(SessionRow& row, std::uint64_t installation_id) {
   const bool is_first_login = row.epoch == 0;
   row.epoch = std::max(row.epoch, epoch_floor_) + 1;
-  rosters_.start_fence(row.user, row.epoch, is_first_login);
+  rosters_.start_fence({row.user, row.epoch, get_installation_tag(installation_id)}, is_first_login);
 }
 
 void ReplicatedState::revoke_session(SessionRow& row) {
@@ -250,7 +256,7 @@ void ReplicatedState::advance_epoch(SessionRow& row, const SignInCommand& comman
     row.previous_counter = row.resume_counter % (1U << previous_counter_bit_count);
     row.starts_login = is_resume && command.certificate->login_epoch == row.epoch ? 0 : 1;
     if (row.starts_login != 0) {
-      raise_login_epoch(row);
+      raise_login_epoch(row, get_installation_id(command));
     }
   } else {
     // An entry of version 0.2 must write what that version wrote, so it starts no fence.
@@ -559,6 +565,11 @@ void ReplicatedState::apply_write(SessionRow& row, const proto::Command& command
   }
   row.list_version = account.list_version;
   row.has_blocked_users = account.blocked.empty() ? 0 : 1;
+  if (account.list_version != old_list_version && has_block(command.change_lists())) {
+    const std::uint32_t offset = std::max(account.version_offset, version_offsets_.minimum);
+    rosters_.add_list_floor(
+        {.user = row.user, .login_epoch = row.epoch, .list_version = offset + account.list_version});
+  }
   if (is_changed) {
     accounts_.put_account(row.user, account);
   }

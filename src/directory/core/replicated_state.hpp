@@ -91,7 +91,7 @@ class ReplicatedState {
   void advance_clocks(TimePoint now, const BatchHeader& header);
   void apply_sign_in(const SignInCommand& command, std::uint8_t proposer_index);
   /// The one place where a login epoch rises, which revokes every earlier certificate.
-  void raise_login_epoch(SessionRow& row);
+  void raise_login_epoch(SessionRow& row, std::uint64_t installation_id = 0);
   /// Ends the login, and leaves the user without a session.
   void revoke_session(SessionRow& row);
   void advance_epoch(SessionRow& row, const SignInCommand& command);
