@@ -35,11 +35,11 @@ class WitnessService {
                               const link::SessionId& callee, std::uint32_t list_version,
                               Callback<WitnessPermit> callback) = 0;
 
-  /// Has the witnesses store `ticket`, which names this process's keys, and the list version, so that
-  /// they refuse earlier ones. It succeeds when witness::permit_quorum of them have. The service
-  /// then continues until witness::fence_quorum have, the next call, or the session's end; it also
-  /// does so after `unavailable`, unless there is no roster. After the session's end it asks
-  /// cached supernodes.
+  /// Has the witnesses store `ticket`, which names this process's keys, and the list version, so
+  /// that they refuse earlier ones. It succeeds when witness::permit_quorum of them have. The
+  /// service then continues until witness::fence_quorum have, the next call, or the session's end;
+  /// it also does so after `unavailable`, unless there is no roster. After the session's end it
+  /// asks cached supernodes.
   virtual void confirm_ticket(TimePoint now, const crypto::Ticket& ticket,
                               const DeviceState& device, Callback<> callback) = 0;
 };

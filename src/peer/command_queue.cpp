@@ -146,7 +146,8 @@ bool CommandQueue::has_conflict(const Command& command) const {
 // that they would use.
 bool CommandQueue::is_waiting_for_sign_in(CommandKind kind) const {
   return needs_session(kind) &&
-         (session_.get_password_sign_in_user() != nullptr ||
+         ((session_.get_password_sign_in_user() != nullptr &&
+           (needs_directory(kind) || !session_.has_interim_session())) ||
           session_.is_replacement_open(needs_directory(kind)) ||
           (kind == set_presence && session_.is_signing_in() && !session_.is_session_reported()));
 }

@@ -120,8 +120,9 @@ void FloorTable::mark_changed(UserId user) {
 
 void FloorTable::erase_users(const std::function<bool(UserId)>& predicate) {
   const auto matches = [&](const auto& entry) { return predicate(entry.first); };
-  const std::size_t erased_count =
-      absl::erase_if(floors_, matches) + absl::erase_if(details_, matches) + absl::erase_if(processes_, matches);
+  const std::size_t erased_count = absl::erase_if(floors_, matches) +
+                                   absl::erase_if(details_, matches) +
+                                   absl::erase_if(processes_, matches);
   needs_snapshot_ |= erased_count > 0;
 }
 
@@ -158,11 +159,12 @@ bool FloorTable::merge_record(const proto::StoredState& record, bool is_snapshot
   if (record.table_history() != history_) {
     *this = FloorTable(record.table_history());
   }
-  const bool is_valid = visit_entries<std::uint32_t>(
-                            record.floors(), std::bind_front(&FloorTable::raise_login_epoch, this)) &&
-visit_entries<Detail>(record.details(), std::bind_front(&FloorTable::raise_detail, this)) &&
-                        visit_entries<ProcessRecord>(
-                            record.processes(), std::bind_front(&FloorTable::raise_process, this));
+  const bool is_valid =
+      visit_entries<std::uint32_t>(record.floors(),
+                                   std::bind_front(&FloorTable::raise_login_epoch, this)) &&
+      visit_entries<Detail>(record.details(), std::bind_front(&FloorTable::raise_detail, this)) &&
+      visit_entries<ProcessRecord>(record.processes(),
+                                   std::bind_front(&FloorTable::raise_process, this));
   if (is_snapshot) {
     changed_users_.clear();
     needs_snapshot_ = false;

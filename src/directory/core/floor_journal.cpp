@@ -18,7 +18,8 @@ FloorJournal::FloorJournal(KeyValueStore& store, std::size_t size_max)
       first_position_ = get_key_number(key);
     }
     wire::Reader reader = open_versioned_value(value, "a floor");
-    floors_.push_back({reader.read<UserId>(), reader.read<std::uint32_t>(), reader.read<std::uint32_t>(), reader.read<std::uint32_t>()});
+    floors_.push_back({reader.read<UserId>(), reader.read<std::uint32_t>(),
+                       reader.read<std::uint32_t>(), reader.read<std::uint32_t>()});
     check_stored_value(reader.is_complete() && get_key_number(key) == get_position(), "a floor");
   });
 }
@@ -26,9 +27,9 @@ FloorJournal::FloorJournal(KeyValueStore& store, std::size_t size_max)
 std::uint64_t FloorJournal::add_floor(const Floor& floor) {
   floors_.push_back(floor);
   wire::Writer value;
-  value.write(format_version, floor.user, floor.login_epoch, floor.installation_tag, floor.list_version);
-  store_.put_value(encode_store_key(KeyPrefix::floor, get_position()),
-                   value.get_view());
+  value.write(format_version, floor.user, floor.login_epoch, floor.installation_tag,
+              floor.list_version);
+  store_.put_value(encode_store_key(KeyPrefix::floor, get_position()), value.get_view());
   if (floors_.size() > size_max_) {
     floors_.pop_front();
     store_.erase_value(encode_store_key(KeyPrefix::floor, first_position_++));
@@ -45,8 +46,7 @@ std::optional<proto::TableUpdate> FloorJournal::build_update(const UserRange& ra
   update.set_previous_position(position);
   proto::Floors& floors = *update.mutable_floors();
   const std::uint64_t last_position = std::min(get_position(), position + scanned_floors_max);
-  for (; position < last_position && has_room_for_floor(floors);
-       ++position) {
+  for (; position < last_position && has_room_for_floor(floors); ++position) {
     const Floor& floor = floors_[position + 1 - first_position_];
     if (floor.login_epoch != 0 && range.contains(floor.user)) {
       directory::add_floor(floors, floor);

@@ -242,7 +242,8 @@ void ReplicatedState::apply_sign_in(const SignInCommand& command, std::uint8_t p
 void ReplicatedState::raise_login_epoch(SessionRow& row, std::uint64_t installation_id) {
   const bool is_first_login = row.epoch == 0;
   row.epoch = std::max(row.epoch, epoch_floor_) + 1;
-  rosters_.start_fence({row.user, row.epoch, get_installation_tag(installation_id)}, is_first_login);
+  rosters_.start_fence({row.user, row.epoch, get_installation_tag(installation_id)},
+                       is_first_login);
 }
 
 void ReplicatedState::revoke_session(SessionRow& row) {
@@ -567,8 +568,9 @@ void ReplicatedState::apply_write(SessionRow& row, const proto::Command& command
   row.has_blocked_users = account.blocked.empty() ? 0 : 1;
   if (account.list_version != old_list_version && has_block(command.change_lists())) {
     const std::uint32_t offset = std::max(account.version_offset, version_offsets_.minimum);
-    rosters_.add_list_floor(
-        {.user = row.user, .login_epoch = row.epoch, .list_version = offset + account.list_version});
+    rosters_.add_list_floor({.user = row.user,
+                             .login_epoch = row.epoch,
+                             .list_version = offset + account.list_version});
   }
   if (is_changed) {
     accounts_.put_account(row.user, account);

@@ -44,13 +44,13 @@ RosterTable::RosterTable(KeyValueStore& store, std::uint32_t history_number)
           rosters_[number] = parse_record<proto::LiveRoster>(value);
         }
       });
-  store.scan_prefix(std::array{to_underlying(KeyPrefix::fence)},
-                    [this](ByteView key, ByteView value) {
-                      wire::Reader reader = open_versioned_value(value, "a fence");
-                      fences_[UserId{get_key_number(key)}] = {reader.read<std::uint32_t>(),
-                                                              reader.read<std::uint64_t>(), reader.read<std::uint32_t>()};
-                      check_stored_value(reader.is_complete(), "a fence");
-                    });
+  store.scan_prefix(std::array{to_underlying(KeyPrefix::fence)}, [this](ByteView key,
+                                                                        ByteView value) {
+    wire::Reader reader = open_versioned_value(value, "a fence");
+    fences_[UserId{get_key_number(key)}] = {
+        reader.read<std::uint32_t>(), reader.read<std::uint64_t>(), reader.read<std::uint32_t>()};
+    check_stored_value(reader.is_complete(), "a fence");
+  });
   update_unsettled_ranges();
 }
 
@@ -124,8 +124,10 @@ void RosterTable::start_fence(const Floor& floor, bool is_first_login) {
   if (is_fence_needed(user, fence.position)) {
     fences_[user] = fence;
     wire::Writer value;
-    store_.put_value(encode_store_key(KeyPrefix::fence, to_underlying(user)),
-                     value.write(format_version, fence.login_epoch, fence.position, fence.installation_tag).get_view());
+    store_.put_value(
+        encode_store_key(KeyPrefix::fence, to_underlying(user)),
+        value.write(format_version, fence.login_epoch, fence.position, fence.installation_tag)
+            .get_view());
     events_.fence_users.push_back(user);
   }
 }

@@ -41,7 +41,9 @@ struct RosterEvents {
   /// The users who have added a block.
   std::vector<UserId> blocking_users;
 
-  bool is_empty() const { return !has_roster_change && fence_users.empty() && blocking_users.empty(); }
+  bool is_empty() const {
+    return !has_roster_change && fence_users.empty() && blocking_users.empty();
+  }
 };
 
 class RosterTable {

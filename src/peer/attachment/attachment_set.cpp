@@ -111,7 +111,8 @@ bool AttachmentSet::can_spare(const Attachment& entry) const {
 
 bool AttachmentSet::is_locatable(TimePoint now, const Attachment& entry) const {
   return !entry.is_leaving() && !entry.is_overdue &&
-         ((entry.is_confirmed() && std::max(entry.attach_time, publication_time) <= now - index_convergence_time) ||
+         ((entry.is_confirmed() &&
+           std::max(entry.attach_time, publication_time) <= now - index_convergence_time) ||
           absl::c_linear_search(location_hint, entry.address));
 }
 

@@ -56,6 +56,7 @@ void PresenceClient::set_presence(TimePoint now, CommandId id, Presence presence
     context_.fail_command(id, {ErrorCode::not_signed_in, "set_presence requires a session"});
     return;
   }
+  initial_presence_.reset();  // Of an earlier sign_in, which may yet be granted.
   chosen_presence_.set_presence(now, id, presence);
 }
 
@@ -76,8 +77,11 @@ void PresenceClient::choose_session_presence(TimePoint now, const overlay::Sessi
   const bool is_device_choice_kept =
       (device_epoch && *device_epoch >= session.presence_epoch) ||
       (device_presence == Presence::invisible && device_epoch.value_or(Epoch{}) == Epoch{});
+  // A restored session may stand in for a sign-in that is being retried.
   const std::optional<Presence> command_presence =
-      session.is_resumed ? std::nullopt : std::exchange(initial_presence_, std::nullopt);
+      session.is_resumed && session.confirmation == overlay::Confirmation::directory
+          ? std::nullopt
+          : std::exchange(initial_presence_, std::nullopt);
   const Presence presence =
       command_presence.value_or(is_device_choice_kept ? device_presence : account_presence);
   if (presence != device_presence || (command_presence && presence != account_presence)) {

@@ -48,6 +48,23 @@ void Session::handle_counter_stored(TimePoint now) {
   context_.broadcast.handle_change(now, Change::signed_in);
 }
 
+// The password may never be checked during an outage. Without the command, the device would call.
+void Session::handle_stalled_sign_in(TimePoint now) {
+  if (!may_restore_session_) {
+    return;
+  }
+  DeviceRecord record = device_store_.get_record();
+  ++record.resume_counter;
+  device_store_.commit_record(
+      now, record, now + command_timeout,
+      [this, counter = record.resume_counter](TimePoint now, const Result<>& result) {
+        if (result && has_interim_session() && !device_store_.is_enrolling() &&
+            device_store_.get_record().resume_counter == counter) {
+          handle_counter_stored(now);
+        }
+      });
+}
+
 void Session::expedite_resume(TimePoint now) {
   if (is_session_reported() && sign_in_.is_resuming()) {
     sign_in_.expedite_attempt(now);
@@ -150,6 +167,9 @@ void Session::handle_session_seen(TimePoint now, const overlay::SeenSession& ses
     newer_session_ = std::make_unique<NewerSession>(NewerSession{session, active_->info.ticket});
     end_session(now, Change::superseded);
     context_.links.set_ticket(&newer_session_->ended_ticket);
+  } else if (is_signing_in() && !is_session_reported()) {
+    // The password sign-in decides, and `superseded` would seem to be its outcome.
+    end_session(now, Change::superseded);
   } else {
     handle_superseded(now, session.login_tag);
   }

@@ -81,8 +81,10 @@ Result<> Session::start_command(TimePoint now, CommandId id, const Command& comm
       return {};
     case CommandKind::sign_in:
       return check_credential(command).map([&] {
-        may_restore_session_ = false;
-        if (active_ && !is_session_reported()) {
+        const bool is_restored = active_ && !is_session_reported();
+        may_restore_session_ =
+            (may_restore_session_ || is_restored) && command.user == get_user_name();
+        if (is_restored) {
           end_session(now, Change::signed_out);
         } else if (!has_grant()) {
           queue_.discard_requests(now);
@@ -259,6 +261,7 @@ void Session::start_granted_session(TimePoint now, const directory::SignInGrant&
 }
 
 void Session::handle_grant(TimePoint now, const directory::SignInGrant& grant) {
+  may_restore_session_ = false;
   // From its first grant on, a copied or moved state directory is an installation of its own.
   DeviceRecord record = device_store_.get_record();
   const std::uint64_t installation_id =
@@ -301,6 +304,7 @@ void Session::handle_outdated_version(TimePoint now) {
 }
 
 void Session::handle_final_refusal(TimePoint now, ErrorCode code, bool was_resume) {
+  may_restore_session_ = false;
   if (was_resume && (code == ErrorCode::not_signed_in || code == ErrorCode::stale_state)) {
     discard_record(now);
     end_session(now, Change::signed_out);

@@ -55,7 +55,9 @@ class Session final : public overlay::Component,
   /// A replacement waits until the dial has ended.
   void set_dialling(bool is_dialling) { is_dialling_ = is_dialling; }
 
-  bool is_waiting_for_slot() const { return sign_in_.is_resuming() && sign_in_.is_waiting_for_slot(); }
+  bool is_waiting_for_slot() const {
+    return sign_in_.is_resuming() && sign_in_.is_waiting_for_slot();
+  }
   bool is_attached_before_grant() const { return active_ && !active_->attachments.empty(); }
   /// Enough witnesses, or the directory without a grant, have confirmed the ticket of the session.
   void handle_confirmation(TimePoint now);
@@ -64,7 +66,8 @@ class Session final : public overlay::Component,
   /// Returns the ticket of a restored session that a newer one has ended, while the resume has yet
   /// to give the cause; otherwise null.
   const crypto::Ticket* get_unexplained_ticket() const {
-    return newer_session_ && !active_ && sign_in_.is_resuming() ? &newer_session_->ended_ticket : nullptr;
+    return newer_session_ && !active_ && sign_in_.is_resuming() ? &newer_session_->ended_ticket
+                                                                : nullptr;
   }
   std::uint64_t get_installation_id() const { return device_store_.get_record().installation_id; }
   /// Another ticket of this login has a process counter that is at least this session's.
@@ -85,6 +88,11 @@ class Session final : public overlay::Component,
   /// Returns null unless a password sign-in is in progress.
   const std::string* get_password_sign_in_user() const {
     return sign_in_.get_password_sign_in_user();
+  }
+  /// Returns whether the password sign-in is stalled, and its user has a stored session that can
+  /// call meanwhile.
+  bool has_interim_session() const {
+    return sign_in_.is_stalled(get_user_name()) && (active_ || may_restore_session_);
   }
   bool is_resume_attempt_open() const { return sign_in_.is_resume_attempt_open(); }
 
@@ -201,6 +209,7 @@ class Session final : public overlay::Component,
   /// After the stored certificate has been signed with a key of another generation.
   void renew_ticket(TimePoint now);
   void handle_counter_stored(TimePoint now) override;
+  void handle_stalled_sign_in(TimePoint now) override;
   void complete_resume_request(directory::ResumeRequest& request) const override;
   void continue_restored_session(TimePoint now, const directory::SignInGrant& grant);
   /// For a request that the directory has refused before the session's grant.
@@ -243,7 +252,8 @@ class Session final : public overlay::Component,
   std::optional<UserId> call_party_;
   /// The highest session of this user that the resume in progress has yet to explain.
   std::unique_ptr<NewerSession> newer_session_;
-  /// Until the first resume of this process has stored its counter.
+  /// Until the first resume of this process has stored its counter, and again while a sign-in of
+  /// the same user has set the restored session aside.
   bool may_restore_session_ = false;
   bool is_dialling_ = false;
 };

@@ -639,6 +639,10 @@ void SignIn::fail_attempt(TimePoint now, const directory::Failure& failure,
   if (!message.empty()) {
     error.message = message;
   }
+  if (failure.code == ErrorCode::unavailable && !progress_->is_resume()) {
+    progress_->is_stalled = true;
+    owner_.handle_stalled_sign_in(now);
+  }
   report_retry(now, error);
 }
 

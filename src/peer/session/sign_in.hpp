@@ -27,6 +27,8 @@ class SignIn {
     virtual void handle_final_refusal(TimePoint now, ErrorCode code, bool was_resume) = 0;
     /// The operator's minimum version refuses the resume, which is retried.
     virtual void handle_outdated_version(TimePoint /*now*/) {}
+    /// An attempt of a password sign-in has failed with `unavailable`, and is retried.
+    virtual void handle_stalled_sign_in(TimePoint /*now*/) {}
     /// The resume's counter is durable, so no other process of this device has it.
     virtual void handle_counter_stored(TimePoint /*now*/) {}
     /// Returns whether `signed_in` has been reported. A resume then reports only a final refusal.
@@ -56,6 +58,11 @@ class SignIn {
   /// Returns whether a resume may have committed without this device's knowledge.
   bool is_resume_unsettled() const {
     return is_resuming() && (progress_->is_attempt_open || progress_->unanswered_attempt_count > 0);
+  }
+  /// Returns whether an attempt of the password sign-in of `user_name` has failed with
+  /// `unavailable`. Such a sign-in can take hours.
+  bool is_stalled(const std::string& user_name) const {
+    return progress_ && progress_->is_stalled && progress_->user_name == user_name;
   }
   /// Returns null unless a password sign-in is in progress.
   const std::string* get_password_sign_in_user() const {
@@ -104,6 +111,7 @@ class SignIn {
     /// The generation of the key, and so of the challenge, is retired.
     bool is_challenge_void = false;
     bool is_attempt_open = false;
+    bool is_stalled = false;
     /// The open attempt waits for the disk, whose commit has the attempt's deadline.
     bool is_committing = false;
     /// The open attempt's deadline, or the start of the next attempt.

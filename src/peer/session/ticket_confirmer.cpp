@@ -49,7 +49,8 @@ void TicketConfirmer::handle_change(TimePoint now, overlay::Change change) {
 void TicketConfirmer::schedule_background_request(TimePoint now) {
   const std::uint32_t supernode_count =
       std::clamp(session_.get_supernode_count_at_grant(), 1U, supernodes_per_roster);
-  request_time_ = now + random_.draw_duration({}, supernode_count * background_window_per_supernode);
+  request_time_ =
+      now + random_.draw_duration({}, supernode_count * background_window_per_supernode);
 }
 
 void TicketConfirmer::handle_timeout(TimePoint now) {

@@ -19,14 +19,18 @@ constexpr Duration retransmit_interval_min = 100ms;
 constexpr Duration confirmation_interval_min = 1500ms;
 constexpr Backoff repetition_backoff{20s, 30min};
 
-Result<WitnessPermit> convert_verdict(Verdict verdict, witness::Purpose purpose, TimePoint first_send_time) {
+Result<WitnessPermit> convert_verdict(Verdict verdict, witness::Purpose purpose,
+                                      TimePoint first_send_time) {
   switch (verdict) {
     case Verdict::granted:
       return WitnessPermit{first_send_time + witness::permit_lifetime};
     case Verdict::callee_superseded:
-      return make_error(purpose == witness::Purpose::ring ? ErrorCode::superseded : ErrorCode::stale_state, "the witnesses hold a later session of this user");
+      return make_error(
+          purpose == witness::Purpose::ring ? ErrorCode::superseded : ErrorCode::stale_state,
+          "the witnesses hold a later session of this user");
     case Verdict::taken_over:
-      return make_error(ErrorCode::superseded, "the witnesses hold a later login of another device");
+      return make_error(ErrorCode::superseded,
+                        "the witnesses hold a later login of another device");
     case Verdict::caller_superseded:
       return make_error(ErrorCode::cancelled, "the witnesses hold a later session of the caller");
     case Verdict::list_outdated:
@@ -47,9 +51,11 @@ void WitnessClient::request_permit(TimePoint now, const link::SessionId& caller,
 }
 
 void WitnessClient::confirm_ticket(TimePoint now, const crypto::Ticket& ticket,
-                                   const overlay::DeviceState& device, overlay::Callback<> callback) {
+                                   const overlay::DeviceState& device,
+                                   overlay::Callback<> callback) {
   stop_repetitions();
-  const std::vector<Address> cached_supernodes = is_superseded_ ? attachments_.sample_supernodes(attachments_max) : std::vector<Address>();
+  const std::vector<Address> cached_supernodes =
+      is_superseded_ ? attachments_.sample_supernodes(attachments_max) : std::vector<Address>();
   add_request(now, {.inquiry = make_confirmation(ticket, device),
                     .callback =
                         [callback = std::move(callback)](TimePoint now,
@@ -57,19 +63,23 @@ void WitnessClient::confirm_ticket(TimePoint now, const crypto::Ticket& ticket,
                           callback(now, result.map([](const WitnessPermit& /*permit*/) {}));
                         },
                     .repetition_count = is_superseded_ ? std::nullopt : std::optional(0),
- .cached_supernodes = {cached_supernodes.begin(), cached_supernodes.end()}});
+                    .cached_supernodes = {cached_supernodes.begin(), cached_supernodes.end()}});
 }
 
 const overlay::AddressList& WitnessClient::list_supernodes(const Request& request) const {
-  return request.cached_supernodes.empty() ? attachments_.get_attachments() : request.cached_supernodes;
+  return request.cached_supernodes.empty() ? attachments_.get_attachments()
+                                           : request.cached_supernodes;
 }
 
 witness::Inquiry WitnessClient::make_confirmation(const crypto::Ticket& ticket,
-const overlay::DeviceState& device) {
+                                                  const overlay::DeviceState& device) {
   const link::SessionId session{ticket.claims.user, ticket.claims.epoch};
   const witness::Question question{witness::Purpose::confirmation,
-                                   context_.random.draw_bytes<sizeof(witness::Nonce)>(), session,
-                                   session, device.list_version, device.installation_tag};
+                                   context_.random.draw_bytes<sizeof(witness::Nonce)>(),
+                                   session,
+                                   session,
+                                   device.list_version,
+                                   device.installation_tag};
   return {question,
           witness::sign_ticket_proof(context_.suite, context_.keys.signing, ticket, question)};
 }
@@ -191,7 +201,8 @@ void WitnessClient::handle_part(TimePoint now, RequestIterator request, Source& 
   if (!decision) {
     return;
   }
-  const auto result = convert_verdict(decision->verdict, request->inquiry.question.purpose, request->first_send_time.value());
+  const auto result = convert_verdict(decision->verdict, request->inquiry.question.purpose,
+                                      request->first_send_time.value());
   if (!result || !request->repetition_count || decision->signer_count >= witness::fence_quorum) {
     finish_request(now, request, result);
   } else if (const auto callback = std::exchange(request->callback, nullptr)) {
@@ -212,11 +223,12 @@ void WitnessClient::handle_deadline(TimePoint now, RequestIterator request) {
   if (const auto count = request->repetition_count) {
     const TimePoint send_time = now + repetition_backoff.draw_delay(context_.random, *count, 0.5);
     const witness::Question& question = request->inquiry.question;
-    requests_.push_back({.inquiry = make_confirmation(request->inquiry.proof.value().ticket,
-                                                      {question.list_version, question.installation_tag}),
-                         .deadline = send_time + command_timeout,
-                         .send_time = send_time,
-                         .repetition_count = *count + 1});
+    requests_.push_back(
+        {.inquiry = make_confirmation(request->inquiry.proof.value().ticket,
+                                      {question.list_version, question.installation_tag}),
+         .deadline = send_time + command_timeout,
+         .send_time = send_time,
+         .repetition_count = *count + 1});
   }
   finish_request(now, request,
                  make_error(ErrorCode::unavailable, "no quorum of witnesses has answered in time",

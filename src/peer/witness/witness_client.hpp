@@ -19,8 +19,8 @@ class WitnessClient final : public overlay::Component,
   void request_permit(TimePoint now, const link::SessionId& caller, const link::SessionId& callee,
                       std::uint32_t list_version,
                       overlay::Callback<overlay::WitnessPermit> callback) override;
-  void confirm_ticket(TimePoint now, const crypto::Ticket& ticket, const overlay::DeviceState& device,
-                      overlay::Callback<> callback) override;
+  void confirm_ticket(TimePoint now, const crypto::Ticket& ticket,
+                      const overlay::DeviceState& device, overlay::Callback<> callback) override;
 
   void handle_change(TimePoint now, overlay::Change change) override;
   void handle_timeout(TimePoint now) override;
@@ -54,7 +54,8 @@ class WitnessClient final : public overlay::Component,
   using RequestIterator = std::list<Request>::iterator;
 
   void add_request(TimePoint now, Request request);
-  witness::Inquiry make_confirmation(const crypto::Ticket& ticket, const overlay::DeviceState& device);
+  witness::Inquiry make_confirmation(const crypto::Ticket& ticket,
+                                     const overlay::DeviceState& device);
   const overlay::AddressList& list_supernodes(const Request& request) const;
   void stop_repetitions();
   void send_inquiry(TimePoint now, Request& request);

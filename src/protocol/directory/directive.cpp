@@ -61,9 +61,10 @@ bool are_floors_valid(const proto::Directive& directive, const proto::Floors& fl
                       std::size_t count_max) {
   return floors.users_size() == floors.login_epochs_size() &&
          std::cmp_less_equal(floors.users_size(), count_max) &&
-         std::ranges::all_of(floors.details(), [&](const proto::FloorDetail& detail) {
-           return std::cmp_less(detail.floor_index(), floors.users_size());
-         }) &&
+         std::ranges::all_of(floors.details(),
+                             [&](const proto::FloorDetail& detail) {
+                               return std::cmp_less(detail.floor_index(), floors.users_size());
+                             }) &&
          std::ranges::all_of(floors.users(), [&](std::uint64_t user) {
            return user >= directive.first_user() && user <= directive.last_user();
          });

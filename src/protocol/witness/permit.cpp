@@ -53,9 +53,9 @@ void write_question(wire::Writer& writer, const Question& question) {
 }
 
 std::optional<Question> read_question(wire::Reader& reader) {
-  const Question question{reader.read<Purpose>(), reader.read<Nonce>(),
+  const Question question{reader.read<Purpose>(),         reader.read<Nonce>(),
                           reader.read<link::SessionId>(), reader.read<link::SessionId>(),
-                          reader.read<std::uint32_t>(), reader.read<std::uint32_t>()};
+                          reader.read<std::uint32_t>(),   reader.read<std::uint32_t>()};
   const bool has_valid_purpose =
       question.purpose == Purpose::ring ||
       (question.purpose == Purpose::confirmation && question.caller == question.callee);

@@ -165,7 +165,7 @@ TEST_F(WitnessedRestartTest, FormerContactDoesNotRingAnInvisibleUser) {
 
 /// The parameter is the time from the start of the process to the `sign_in`.
 class UnansweredSignInTest : public WitnessedRestartTest,
-                           public testing::WithParamInterface<Duration> {};
+                             public testing::WithParamInterface<Duration> {};
 
 TEST_P(UnansweredSignInTest, DeviceDialsAndRingsWhileItsSignInIsRetried) {
   kill_replicas();
@@ -191,6 +191,19 @@ TEST_P(UnansweredSignInTest, DeviceDialsAndRingsWhileItsSignInIsRetried) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Delays, UnansweredSignInTest, testing::Values(0s, 10s));
+
+TEST_F(WitnessedRestartTest, RestoredSessionTakesThePresenceOfAnUnansweredSignIn) {
+  kill_replicas();
+  network.run_for(presence_lag_max);
+  ann->start_process();
+  Command command = make_sign_in("ann");
+  command.initial_presence = Presence::invisible;
+  ASSERT_EQ(get_outcome(ann->run_command(command)), ErrorCode::unavailable);
+  ASSERT_TRUE(wait_until_signed_in(*ann));
+  network.run_for(10s);
+  EXPECT_EQ(ann->get_status().presence, Presence::invisible);
+  EXPECT_EQ(get_shown_presence(), Presence::offline);
+}
 
 TEST_F(WitnessedRestartTest, CallAfterAnUnansweredSignInOfAnotherUserIsNotDialledForThePrevious) {
   kill_replicas();

@@ -54,7 +54,8 @@ class TicketConfirmerTest : public testing::Test,
     ADD_FAILURE() << "no call needs a permit";
   }
   void confirm_ticket(TimePoint /*now*/, const crypto::Ticket& ticket,
-                      const overlay::DeviceState& /*device*/, overlay::Callback<> callback) override {
+                      const overlay::DeviceState& /*device*/,
+                      overlay::Callback<> callback) override {
     shown_epochs_.push_back(ticket.claims.epoch);
     callback_ = std::move(callback);
   }
