@@ -59,7 +59,7 @@ enum class Confirmation : std::uint8_t {
   /// Nobody: the session is restored from the stored certificate. It attaches, serves, dials and
   /// rings, because each ring needs a permit. It has not reported `signed_in`, and has no presence.
   none,
-  witnesses,
+  ticket,     ///< The witnesses, or the directory before its grant, have found the ticket current.
   directory,  ///< It has granted the sign-in or the resume.
 };
 
@@ -189,6 +189,9 @@ class DirectoryService {
   /// proportion to the network's size.
   virtual Duration draw_request_delay() { return {}; }
 
+  /// Returns until when no ring should start, because a new epoch is about to end this session.
+  virtual TimePoint get_ring_hold_end() const { return TimePoint::min(); }
+
   /// Drops the session and resumes. Only for a policy without ticket_reattach.
   virtual void restart_session(TimePoint now) = 0;
 
@@ -295,6 +298,8 @@ class ContactService {
   virtual bool may_be_blocked(UserId user) const = 0;
   /// Returns false if this user is invisible, and `caller` is not known as a mutual contact.
   virtual bool try_admit_caller(TimePoint /*now*/, UserId /*caller*/) { return true; }
+  /// Returns true only if the current lists show that `user` is no contact, or is blocked.
+  virtual bool is_known_stranger(UserId /*user*/) const { return false; }
 
   virtual StoredBlock find_stored_block(UserId user) const = 0;
 

@@ -248,7 +248,7 @@ IncomingCall* CallManager::accept_invite(TimePoint now, ByteView payload,
     dial->set_callee_supernodes(invite->attachments);
   }
   // Any reply would show an invisible user's session. One who dials the caller shows it anyway.
-  if (dial == nullptr && !caller_screen_.try_admit_caller(now, invite->ticket)) {
+  if (dial == nullptr && !caller_screen_.try_admit_caller(now, *invite)) {
     return nullptr;
   }
   const bool is_new = invite_filter_.get_mutable().add_invite(*invite);

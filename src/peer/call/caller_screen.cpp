@@ -9,9 +9,9 @@ constexpr UserId stranger{};
 
 }  // namespace
 
-bool CallerScreen::try_admit_caller(TimePoint now, const crypto::Ticket& caller) {
-  const crypto::CertificateClaims& login = caller.certificate.claims;
-  if (!context_.contacts.try_admit_caller(now, login.user)) {
+bool CallerScreen::try_admit_caller(TimePoint now, const call::Invite& invite) {
+  const crypto::CertificateClaims& login = invite.ticket.certificate.claims;
+  if (!context_.contacts.try_admit_caller(now, invite.is_from_stranger ? stranger : login.user)) {
     return false;
   }
   if (!login.is_name_reused || context_.contacts.try_admit_caller(now, stranger)) {

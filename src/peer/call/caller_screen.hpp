@@ -15,7 +15,7 @@ class CallerScreen {
   explicit CallerScreen(CallContext& context) : context_(context) {}
 
   /// A caller that is refused for lack of a confirmation passes with a later copy of its invite.
-  bool try_admit_caller(TimePoint now, const crypto::Ticket& caller);
+  bool try_admit_caller(TimePoint now, const call::Invite& invite);
 
  private:
   struct Confirmation {

@@ -66,15 +66,17 @@ void OutgoingCall::send_invites(Schedule& schedule, const overlay::SessionInfo& 
   }
   if (invite_.empty() || hint.epoch > dated_epoch_) {
     dated_epoch_ = hint.epoch;
-    invite_ = call::sign_invite(context.peer.suite, context.peer.keys.signing,
-                                {.ticket = session.ticket,
-                                 .call_id = get_id(),
-                                 .callee = remote_session.user,
-                                 .ephemeral_key = ephemeral_keys_.public_key,
-                                 .caller_name = session.user_name,
-                                 .date = {hint.epoch, hint.log_time},
-                                 .rtt = context.get_typical_rtt().get_rtt(),
-                                 .attachments = context.attachments.get_attachments()});
+    invite_ = call::sign_invite(
+        context.peer.suite, context.peer.keys.signing,
+        {.ticket = session.ticket,
+         .call_id = get_id(),
+         .callee = remote_session.user,
+         .ephemeral_key = ephemeral_keys_.public_key,
+         .caller_name = session.user_name,
+         .date = {hint.epoch, hint.log_time},
+         .rtt = context.get_typical_rtt().get_rtt(),
+         .attachments = context.attachments.get_attachments(),
+         .is_from_stranger = context.contacts.is_known_stranger(remote_session.user)});
     signals_.restart_signal();
   }
   if (dated_epoch_ != Epoch{}) {

@@ -41,6 +41,9 @@ class PresenceClient final : public overlay::Component,
 
   std::uint32_t get_list_version() const { return book_.get_header().list_version; }
   bool may_be_blocked(UserId user) const override;
+  bool is_known_stranger(UserId user) const override {
+    return synchronizer_.is_book_current() && !book_.may_have_access(user);
+  }
   overlay::StoredBlock find_stored_block(UserId user) const override {
     return synchronizer_.find_stored_block(user);
   }

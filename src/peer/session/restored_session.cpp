@@ -94,7 +94,7 @@ void Session::complete_resume_request(directory::ResumeRequest& request) const {
 
 void Session::handle_confirmation(TimePoint now) {
   if (active_ && !is_session_reported()) {
-    active_->info.confirmation = Confirmation::witnesses;
+    active_->info.confirmation = Confirmation::ticket;
     report_sign_in(now);
     context_.broadcast.handle_change(now, Change::session_confirmed);
   }
@@ -214,6 +214,14 @@ bool Session::is_replacement_open(bool needs_directory) const {
   return is_replacement_due() ||
          (expects_replacement &&
           (needs_directory ? sign_in_.is_resume_unsettled() : sign_in_.is_resume_attempt_open()));
+}
+
+// A directory that has not answered by then may be down, and the witnesses still have time to ring.
+TimePoint Session::get_ring_hold_end() const {
+  constexpr Duration ring_hold_duration = 2s;
+  return sign_in_.is_resume_attempt_open() && is_replacement_open(/*needs_directory=*/false)
+             ? sign_in_.get_attempt_deadline() - command_timeout + ring_hold_duration
+             : TimePoint::min();
 }
 
 void Session::update_replacement(TimePoint now) {

@@ -114,6 +114,7 @@ class Session final : public overlay::Component,
   }
   bool is_signing_in() const override { return sign_in_.is_in_progress(); }
   Duration draw_request_delay() override;
+  TimePoint get_ring_hold_end() const override;
   void restart_session(TimePoint now) override;
   void request_permit(TimePoint now, const link::SessionId& caller,
                       overlay::Callback<overlay::RingPermit> callback) override {

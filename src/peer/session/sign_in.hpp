@@ -50,6 +50,8 @@ class SignIn {
   bool is_in_progress() const { return progress_ != nullptr; }
   bool is_resuming() const { return progress_ && progress_->is_resume(); }
   bool is_resume_attempt_open() const { return is_resuming() && progress_->is_attempt_open; }
+  /// Requires an open attempt.
+  TimePoint get_attempt_deadline() const { return progress_->timer; }
   /// Returns whether the directory answers, but has postponed the sign-in.
   bool is_waiting_for_slot() const {
     return progress_ && progress_->unanswered_attempt_count == 0 &&

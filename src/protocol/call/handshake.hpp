@@ -39,6 +39,8 @@ struct Invite {
   /// The sender's typical round trip to a supernode, here and in the reply.
   Duration rtt{};
   absl::InlinedVector<Address, attachments_max> attachments;
+  /// The caller's lists do not have the callee as a contact. The callee's may be older.
+  bool is_from_stranger = false;
 };
 
 /// One transmission of an invite, and the payload of its signal.

@@ -67,7 +67,7 @@ class TicketConfirmerTest : public testing::Test,
 TEST_F(TicketConfirmerTest, ConfirmedSessionReportsOneSignInAndResumesSilently) {
   run_for(1s);
   ASSERT_TRUE(device_.is_signed_in());
-  EXPECT_EQ(get_confirmation(), Confirmation::witnesses);
+  EXPECT_EQ(get_confirmation(), Confirmation::ticket);
   run_for(10min);
   network.filter = nullptr;
   run_for(35s);
