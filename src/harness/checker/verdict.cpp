@@ -10,6 +10,8 @@ namespace {
 /// A load generator is behind if more actions than this are late, or any is later than this.
 constexpr std::uint64_t late_action_percent_max = 1;
 constexpr std::uint32_t lag_ms_max = 3000;
+/// Of the measured time of all machines together.
+constexpr double frozen_share_max = 0.005;
 /// Churn and flaky peers keep a few clients offline at any moment.
 constexpr std::uint64_t initial_online_percent_min = 90;
 /// Records of one process may be timed this far out of order.
@@ -148,6 +150,19 @@ void VerdictRules::handle_run_record(const record::ProcessSampled& sample) {
   }
 }
 
+// What is left of the lag beyond the machine's freezes may be too little to be late.
+void VerdictRules::handle_run_record(const record::ActionsDelayed& delayed) {
+  const bool is_late = delayed.lag_ms * 1ms >= late_action_threshold;
+  handle_run_record(record::ProcessSampled{.late_action_count = is_late ? delayed.action_count : 0,
+                                           .lag_max_ms = delayed.lag_ms});
+}
+
+void VerdictRules::handle_run_record(const record::MachineFrozen& frozen) {
+  ++freeze_count_;
+  frozen_ms_ += frozen.duration_ms;
+  freeze_max_ms_ = std::max(freeze_max_ms_, frozen.duration_ms);
+}
+
 void VerdictRules::handle_run_record(const record::DirectoryFaultChanged& change) {
   if (!change.is_active) {
     return;
@@ -233,6 +248,12 @@ void VerdictRules::add_invalid_reasons(std::vector<std::string>& reasons) const 
         late_action_count_, action_count_, late_action_threshold / 1ms, late_action_percent_max,
         lag_max_ms_, lag_ms_max));
   }
+  const double frozen_share = to_seconds(frozen_ms_ * 1ms) /
+                              (to_seconds(scenario.duration) * static_cast<double>(host_count_));
+  if (frozen_share > frozen_share_max) {
+    reasons.push_back(fmt::format("the machines were frozen for {:.2f}% of the time (limit {:g}%)",
+                                  100 * frozen_share, 100 * frozen_share_max));
+  }
 }
 
 void VerdictRules::add_findings(Findings& findings) {
@@ -240,6 +261,9 @@ void VerdictRules::add_findings(Findings& findings) {
   findings.counters["generator_actions"] = action_count_;
   findings.counters["generator_late_actions"] = late_action_count_;
   findings.counters["generator_lag_max_ms"] = lag_max_ms_;
+  findings.counters["machine_freezes"] = freeze_count_;
+  findings.counters["machine_frozen_ms"] = frozen_ms_;
+  findings.counters["machine_freeze_max_ms"] = freeze_max_ms_;
   findings.counters["reused_verifications"] = reused_verification_count_;
   add_invalid_reasons(findings.invalid_reasons);
   std::vector<const PromiseResult*> violated_promises;

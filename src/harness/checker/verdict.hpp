@@ -14,6 +14,8 @@ class VerdictRules : public Analyzer {
   void validate_record(const Record& record, const Device* device);
 
   void handle_run_record(const record::ProcessSampled& sample);
+  void handle_run_record(const record::ActionsDelayed& delayed);
+  void handle_run_record(const record::MachineFrozen& frozen);
   void handle_run_record(const record::VerificationsReused& reused) {
     reused_verification_count_ += reused.count;
   }
@@ -38,6 +40,9 @@ class VerdictRules : public Analyzer {
   std::uint64_t action_count_ = 0;
   std::uint64_t late_action_count_ = 0;
   std::uint64_t reused_verification_count_ = 0;
+  std::uint64_t freeze_count_ = 0;
+  std::uint64_t frozen_ms_ = 0;
+  std::uint32_t freeze_max_ms_ = 0;
   std::uint32_t lag_max_ms_ = 0;
   std::uint32_t whole_run_lag_max_ms_ = 0;
   std::set<DeviceIndex> rolled_back_witnesses_;

@@ -53,7 +53,7 @@ inline constexpr Duration call_duration_min = 1500ms;
 inline constexpr Duration audio_gap_threshold = 200ms;
 /// A frame that takes longer counts as lost.
 inline constexpr Duration audio_frame_delay_max = 1s;
-/// A scheduled action that runs later than this counts in ProcessSampled::late_action_count.
+/// A scheduled action that runs later than this is late.
 inline constexpr Duration late_action_threshold = 250ms;
 
 /// A run starts in `warm_up`.
@@ -105,6 +105,7 @@ struct DirectoryFaultChanged {
 /// 60 s for a process with one peer.
 struct ProcessSampled {
   std::uint32_t action_count = 0;
+  /// This and the next field leave out the actions that have an ActionsDelayed record.
   std::uint32_t late_action_count = 0;
   std::uint32_t lag_max_ms = 0;
   /// All that its devices sent straight to replicas, whatever the request.
@@ -113,6 +114,19 @@ struct ProcessSampled {
   /// that were neither supernodes nor in a call.
   std::uint64_t idle_client_ms = 0;
   std::uint64_t idle_client_bytes = 0;
+};
+
+/// Late actions that one process has just run. The most overdue was due `lag_ms` before.
+struct ActionsDelayed {
+  std::uint32_t host = 0;
+  std::uint32_t action_count = 0;
+  std::uint32_t lag_ms = 0;
+};
+
+/// From Record::time on, no core of that machine ran (swarm/freeze_monitor.hpp).
+struct MachineFrozen {
+  std::uint32_t host = 0;
+  std::uint32_t duration_ms = 0;
 };
 
 // Ground truth about Record::device.
@@ -370,7 +384,8 @@ struct Record {
       record::AttemptStarted, record::AttemptDatagramsSent, record::PrimaryChanged,
       record::MediaPathChanged, record::OverloadExit, record::VerificationsReused,
       record::StartProbeOpened, record::LinkDescribed, record::AudioImpaired,
-      record::WitnessSampled, record::WitnessRolledBack>;
+      record::WitnessSampled, record::WitnessRolledBack, record::ActionsDelayed,
+      record::MachineFrozen>;
 
   /// The harness's true time (not a peer's drifting clock) since an origin that all processes and
   /// hosts of the run share. It may be negative. Histories keep whole microseconds.

@@ -5,6 +5,7 @@
 #include "harness/history/writer.hpp"
 #include "harness/report/background_sink.hpp"
 #include "harness/report/external_faults.hpp"
+#include "harness/report/machine_freezes.hpp"
 #include "harness/report/report_html.hpp"
 #include "harness/report/report_json.hpp"
 #include "harness/report/summary.hpp"
@@ -37,6 +38,9 @@ struct Evaluation::State {
   Scenario scenario;
   std::optional<nlohmann::ordered_json> comparison;
   Checker checker;
+  MachineFreezeSink freeze_sink{checker};
+  /// Of a run on several machines: it takes no freeze of a machine into account.
+  std::optional<Checker> uncorrected_checker;
   std::optional<HistoryWriter> writer;
   BackgroundSink sinks;
 };
@@ -47,7 +51,12 @@ Evaluation::Evaluation(const HistoryHeader& header, EvaluationOptions options)
     state_->comparison = load_report_json(*state_->options.comparison);
   }
   std::filesystem::create_directories(state_->options.output_directory);
-  state_->sinks.add_sink(state_->checker);
+  if (header.host_count > 1) {
+    state_->sinks.add_sink(state_->freeze_sink);
+    state_->sinks.add_sink(state_->uncorrected_checker.emplace(state_->scenario, header));
+  } else {
+    state_->sinks.add_sink(state_->checker);
+  }
   if (state_->options.writes_history) {
     state_->sinks.add_sink(state_->writer.emplace(state_->get_temporary_history_path(), header,
                                                   history_compression_level));
@@ -71,6 +80,14 @@ int Evaluation::write_reports(std::ostream& output) {
   const Findings findings = state_->checker.compute_findings();
   std::vector<nlohmann::ordered_json> reports;
   reports.push_back(build_report_json(state_->scenario, state_->header, findings));
+  if (findings.counters.at("machine_freezes") > 0 && state_->uncorrected_checker) {
+    const nlohmann::ordered_json uncorrected_report = build_report_json(
+        state_->scenario, state_->header, state_->uncorrected_checker->compute_findings());
+    for (const char* key :
+         {"verdict", "invalid_reasons", "promises", "metrics", "samples", "counters"}) {
+      reports[0]["ignoring_freezes"][key] = uncorrected_report[key];
+    }
+  }
   runtime::write_file_atomically(directory / report_json_file_name, reports[0].dump(1) + '\n',
                                  report_write_options);
   if (state_->comparison) {

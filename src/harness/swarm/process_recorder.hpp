@@ -26,12 +26,17 @@ class ProcessRecorder final : public RecordSink {
 
  private:
   void record_totals(TimePoint now);
+  void record_late_actions();
 
   HistoryWriter writer_;
   TimePoint measurement_start_;
   TimePoint lag_origin_ = runtime::read_boot_clock();
   record::ProcessSampled totals_;
   record::VerificationsReused reused_verifications_;
+  /// The late actions since the last record, in this turn of the loop.
+  record::ActionsDelayed late_actions_;
+  TimePoint earliest_late_deadline_ = no_deadline;
+  TimePoint last_late_action_time_;
   bool is_measuring_;
   runtime::Timer flush_timer_;
   runtime::Timer sample_timer_;

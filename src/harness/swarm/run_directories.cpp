@@ -53,7 +53,7 @@ RunDirectories::~RunDirectories() {
 
 void RunDirectories::remove_parts() const {
   const fs::path directory = plan_.output_directory / parts_directory_name;
-  remove_files(directory, {"supervisor", "directory", "shard-", "peer-", "power-loss"},
+  remove_files(directory, {"supervisor", "directory", "shard-", "peer-", "power-loss", "freezes"},
                ".jsonl.zst");
   fs::remove(plan_.get_worker_table_file());
   std::error_code error;
