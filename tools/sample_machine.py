@@ -80,6 +80,7 @@ def read_counters() -> dict[str, object]:
     return {
         'cpu_ticks': dict(zip(CPU_FIELDS, map(int, read_rows('/proc/stat')[0][1:]))),
         'udp': dict(zip(udp_names, map(int, udp_values))),
+        'udp_socket_count': int(read_rows('/proc/net/sockstat')[2][2]),
         'sent_bytes': {row[0]: int(row[9]) for row in read_rows('/proc/net/dev')[2:]},
         'disk_busy_ms': max((int(row[12]) for row in disks), default=0),
         'available_kib': int(read_rows('/proc/meminfo')[2][1]),
