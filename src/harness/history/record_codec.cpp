@@ -7,7 +7,7 @@
 #include "base/result.hpp"
 #include "base/variant.hpp"
 #include "harness/history/header.hpp"
-#include "harness/history/machine_schema.hpp"
+#include "harness/history/record_schema.hpp"
 
 namespace cedarline::harness {
 namespace {

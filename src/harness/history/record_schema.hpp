@@ -83,6 +83,16 @@ inline constexpr auto schema<ProcessSampled> =
            Field("idle_client_bytes", &ProcessSampled::idle_client_bytes));
 
 template <>
+inline constexpr auto schema<ActionsDelayed> = Schema(
+    "actions_delayed", Field("host", &ActionsDelayed::host),
+    Field("action_count", &ActionsDelayed::action_count), Field("lag_ms", &ActionsDelayed::lag_ms));
+
+template <>
+inline constexpr auto schema<MachineFrozen> =
+    Schema("machine_frozen", Field("host", &MachineFrozen::host),
+           Field("duration_ms", &MachineFrozen::duration_ms));
+
+template <>
 inline constexpr auto schema<VerificationsReused> =
     Schema("verifications_reused", Field("count", &VerificationsReused::count));
 
