@@ -225,17 +225,23 @@ def test_etcd_whose_mapped_database_cannot_be_read_is_replaced(cluster: Cluster)
     cluster.check_durability()
 
 
-@pytest.mark.parametrize("name", ["network.toml", pytest.param(
-    "keys/directory.toml", marks=pytest.mark.xfail(reason="no copy is stored", strict=True))])
-def test_replica_with_a_damaged_file_needs_no_operator(cluster: Cluster, name: str) -> None:
+def test_replica_with_damaged_files_needs_no_operator(cluster: Cluster) -> None:
     replica = cluster.replicas[0]
+    replica.set_config_value("sign_in_capacity", 5000)
     replica.stop_process()
-    (replica.directory / name).write_bytes(bytes(512))
-    process = cluster.enter_context(
-        subprocess.Popen([CEDARLINE, "directory", "--config", replica.config_file]))
-    cluster.callback(process.kill)
-    wait_until(lambda: process.poll() is not None or replica.get_health().get("is_serving"))
-    assert process.poll() is None
+    paths = [replica.directory / name for name in (
+        "replica.toml", "network.toml", "keys/directory.toml", "keys/authority.crt",
+        "keys/replica.crt", "keys/replica.key")]
+    expected_files = [(path.read_bytes(), path.stat().st_mode) for path in paths]
+    for path in paths:
+        path.write_bytes(bytes(512))
+    start_replicas([replica])
+    assert [(path.read_bytes(), path.stat().st_mode) for path in paths] == expected_files
+    assert replica.count_events("file_repaired") == len(paths)
+    replica.stop_process()
+    replica.config_file.write_text("treads = 2\n" + replica.config_file.read_text())
+    result = run_cedarline("directory", "--config", replica.config_file)
+    assert result.returncode == 2 and "treads" in result.stderr
 
 
 def test_replica_refuses_a_damaged_root_secret(stopped_cluster: Cluster) -> None:

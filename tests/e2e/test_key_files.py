@@ -316,6 +316,7 @@ def test_replica_serves_and_reports_a_damaged_network_file(cluster: Cluster) -> 
     network_file.write_bytes(bytes(512))
     assert not is_reload_accepted(replica)
     replica.stop_process()
+    (replica.directory / ".network.toml.copy").unlink()
     replica.start_process()
     wait_until(lambda: replica.get_health().get("state", "").startswith("serving, but"), 10)
     # The device has the first network.toml, so it must fetch the key file's configuration.

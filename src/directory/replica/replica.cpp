@@ -7,6 +7,7 @@
 #include "base/result.hpp"
 #include "directory/disk/media_error.hpp"
 #include "directory/recovery/reconfiguration.hpp"
+#include "directory/replica/file_repair.hpp"
 #include "directory/replica/history_keeper.hpp"
 #include "directory/replica/key_file.hpp"
 #include "directory/replica/monitoring_server.hpp"
@@ -57,6 +58,12 @@ void check_programs_installed() {
   }
 }
 
+std::vector<std::filesystem::path> list_key_and_network_files(const ReplicaConfig& config) {
+  const rpc::TlsFiles tls_files(config.key_directory);
+  return {config.network_file, config.key_directory / key_file_name, tls_files.authority,
+          tls_files.certificate, tls_files.private_key};
+}
+
 class Replica {
  public:
   Replica(runtime::EventLoop& loop, std::filesystem::path config_file, const ReplicaConfig& config,
@@ -83,6 +90,7 @@ class Replica {
     clean_up_disk();
     control_server_.emplace(state_, std::bind_front(&Replica::handle_resize, this),
                             std::bind_front(commit_suspension, std::ref(service_)));
+    save_file_copies(config);
     log_event("replica_started", {{"replica", config.index}});
     maintenance_timer_.set_deadline(runtime::read_boot_clock());
     store_thread_ = start_repeating_thread(
@@ -190,6 +198,7 @@ class Replica {
     check_address_count(config.peer_addresses.size());
     const auto keys = load_keys(config);
     check_key_change(*service_.keys.load(), *keys);
+    save_file_copies(config);
     set_keys(keys);
     peer_resolver_.set_addresses(config.peer_addresses);
     service_.config.modify([&](ReplicaConfig& current) {
@@ -197,6 +206,11 @@ class Replica {
       current.sign_in_capacity = config.sign_in_capacity;
     });
     log_event("config_reloaded", {{"network_serial", keys->network_serial}});
+  }
+
+  void save_file_copies(const ReplicaConfig& config) const {
+    save_file_copy(config_file_);
+    std::ranges::for_each(list_key_and_network_files(config), save_file_copy);
   }
 
   void set_keys(const std::shared_ptr<const DirectoryKeys>& keys) {
@@ -282,7 +296,9 @@ void run_replica(const std::filesystem::path& config_file,
   std::optional<Replica> replica;
   loop.watch_signals({SIGINT, SIGTERM}, [&](int) { loop.stop(); });
   loop.watch_signals({SIGHUP}, [&](int) { replica->reload_config(); });
+  repair_file(config_file);
   const ReplicaConfig config = load_replica_config(config_file);
+  std::ranges::for_each(list_key_and_network_files(config), repair_file);
   check_programs_installed();
   replica.emplace(loop, config_file, config, verify_identity_token);
   loop.run();
