@@ -214,7 +214,11 @@ std::optional<std::string> find_plan_defect(const FormationPlan& plan, const Clu
       return describe_conflict(index, plan.source_index);
     }
   }
-  if (const auto index = find_superseding_replica(view, *generation)) {
+  // A withheld disk with other keys would find its own network's histories newer.
+  const bool is_outsider =
+      view.get_own_status().member().offer().is_withheld() &&
+      is_foreign(get_key_network_id(*view.statuses[plan.source_index]), view.network_id);
+  if (const auto index = find_superseding_replica(view, *generation); index && !is_outsider) {
     return fmt::format("replica {} has newer data than replica {}", *index, plan.source_index);
   }
   MemberStatus member;

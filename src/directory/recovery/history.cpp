@@ -349,6 +349,10 @@ std::optional<std::uint32_t> find_unrelated_replica(const ClusterView& view,
 }
 
 std::string describe_conflict(std::uint32_t index, std::uint32_t source_index) {
+  if (index == source_index) {
+    return fmt::format("the store of replica {} has entries that its log lacks; move it away",
+                       index);
+  }
   return fmt::format("replica {} has entries that replica {} lacks; empty the wrong data_dir",
                      index, source_index);
 }
@@ -385,6 +389,10 @@ std::string describe_unlisted_member(std::uint32_t index) {
       index);
 }
 
+bool is_single_among_foreign_replicas(const ClusterView& view, const Generation& own_generation) {
+  return own_generation.configuration().replica_count() == 1 && has_foreign_key_majority(view);
+}
+
 std::optional<Objection> find_withholding_reason(const ClusterView& view,
                                                  const Generation& own_generation) {
   const ReplicaStatus& own = view.get_own_status();
@@ -400,7 +408,8 @@ std::optional<Objection> find_withholding_reason(const ClusterView& view,
   const bool has_network_id =
       own_generation.network_id() != 0 ||
       std::ranges::count(positions, view.network_id, &StorePosition::network_id) > 0;
-  if ((has_quorum || !has_network_id) && has_foreign_key_majority(view)) {
+  if (((has_quorum || !has_network_id) && has_foreign_key_majority(view)) ||
+      is_single_among_foreign_replicas(view, own_generation)) {
     return Objection{DataVerdict::foreign_key_file};
   }
   if (has_quorum) {

@@ -106,6 +106,10 @@ std::string describe_conflict(std::uint32_t index, std::uint32_t source_index);
 std::optional<std::uint32_t> find_unlisted_member(const ClusterView& view);
 std::string describe_unlisted_member(std::uint32_t index);
 
+/// Whether the own disk is a directory of one replica, while most peer addresses have another
+/// network's keys. It serves no client with those addresses, so it loses nothing by giving way.
+bool is_single_among_foreign_replicas(const ClusterView& view, const Generation& own_generation);
+
 /// Returns why the own disk, whose log belongs to `own_generation`, can neither join the directory
 /// nor be replaced. Such a replica offers an empty disk, and never votes.
 std::optional<Objection> find_withholding_reason(const ClusterView& view,

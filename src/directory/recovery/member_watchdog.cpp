@@ -47,6 +47,9 @@ std::optional<std::string> MemberWatchdog::find_stop_reason(TimePoint now, const
   if (const auto index = find_superseding_replica(view, own.generation())) {
     return fmt::format("replica {} has newer data than this generation", *index);
   }
+  if (is_single_among_foreign_replicas(view, own.generation())) {
+    return "a majority has the key file of another network";
+  }
   // A participant that does not answer may return with a store.
   const ReplicaSet participants(own.generation().configuration().participants());
   const bool lacks_store = own.has_leader() &&

@@ -897,13 +897,16 @@ class NetworkIdTest : public HistoryOfThreeTest, public testing::WithParamInterf
 
 TEST_P(NetworkIdTest, RunningForeignSingleReplicaReplacesNoStore) {
   start_foreign_single_replica();
-  start_replicas({1, 2});
+  start_replicas({1});
   tier.run_for(service_timeout);
   ASSERT_TRUE(tier.get_member_status(0).has_leader()) << tier.describe_replicas();
-  for (const std::uint32_t index : {1, 2}) {
-    EXPECT_EQ(get_disk(index).store->written.position.network_id(), GetParam() ? network_id : 0);
-    EXPECT_THAT(tier.get_member_status(index).activity(),
-                HasSubstr("replica 0 serves another network"));
+  EXPECT_EQ(get_disk(1).store->written.position.network_id(), GetParam() ? network_id : 0);
+  EXPECT_THAT(tier.get_member_status(1).activity(), HasSubstr("replica 0 serves another network"));
+  expect_service_with({1, 2}, written);
+  EXPECT_THAT(tier.get_member_status(0).activity(), HasSubstr("than a majority's"));
+  EXPECT_EQ(get_disk(0).store->written.position.network_id(), network_id + 1);
+  for (const Machine& machine : tier.machines) {
+    EXPECT_THAT(machine.archived_stores, testing::IsEmpty());
   }
   tier.kill_replica(0);
   get_disk(0) = {};
@@ -923,7 +926,16 @@ TEST_P(NetworkIdTest, ForeignDiskWithItsKeysSuggestsNoRecovery) {
   expect_service_with({0, 1, 2}, written);
 }
 
-TEST_P(NetworkIdTest, ExpectedFailureMajorityServesBesideAForeignSingleReplica) {
+TEST_P(NetworkIdTest, MajorityServesBesideAForeignSingleReplica) {
+  start_foreign_single_replica();
+  expect_service_with({1, 2}, written);
+}
+
+TEST_P(NetworkIdTest, ReplicaThatIsBehindKeepsEveryWriteBesideAForeignSingleReplica) {
+  run_service({0, 1, 2});
+  tier.kill_replica(1);
+  written = run_service({0, 2});
+  kill_replicas({0, 2});
   start_foreign_single_replica();
   expect_service_with({1, 2}, written);
 }
@@ -960,6 +972,19 @@ TEST_P(NetworkIdTest, WithholdingEndsOnceTheMajorityHasTheRightKeys) {
 
 INSTANTIATE_TEST_SUITE_P(HasNetworkId, NetworkIdTest, testing::Bool(),
                          testing::PrintToStringParamName());
+
+TEST_F(HistoryOfThreeTest, StateNamesAStoreThatContradictsItsOwnLog) {
+  const StoreState written = run_service({0, 1, 2});
+  kill_replicas({1, 2});
+  tier.run_for(1s);
+  tier.kill_replica(0);
+  get_disk(0).store->written.position.set_generation_id(12345);
+  get_disk(0).store->synced = get_disk(0).store->written;
+  expect_wait({0, 1, 2}, "the store of replica 0 has entries that its log lacks");
+  tier.kill_replica(0);
+  get_disk(0).store.reset();
+  expect_service_with({0, 1, 2}, written);
+}
 
 TEST_F(HistoryOfThreeTest, StateNamesTheReplicaThatHasNotAcceptedThePlan) {
   run_service({0, 1, 2});
