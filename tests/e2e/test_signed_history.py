@@ -195,9 +195,12 @@ def test_restore_of_a_majority_with_a_late_replica_is_not_undone(
     early.start_process()
     wait_until(lambda: missed.get_health().get("state", "").startswith(("serving", "fenced")),
                RECOVERY_TIMEOUT)
+    assert missed.get_health()["state"].startswith("fenced")
     late.start_process()
     for replica in cluster.replicas:
         replica.wait_for_state("fenced")
+    status = run_cedarline("status", "--network", cluster.directory / "network.toml").stdout
+    assert "Recovery:  The running replicas are fenced" in status and "--accept" not in status
     kill_replicas(cluster.replicas)
     for replica in cluster.replicas:
         run_successfully(*make_restore_command(replica, backup), "--replace")

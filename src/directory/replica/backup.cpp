@@ -7,9 +7,9 @@
 #include "directory/recovery/history.hpp"
 #include "directory/replica/history_ledger.hpp"
 #include "directory/replica/origin.hpp"
+#include "directory/replica/recovery_report.hpp"
 #include "directory/replica/replica_queries.hpp"
 #include "directory/store/rocks_store.hpp"
-#include "protocol/network/signed_history.hpp"
 #include "runtime/files.hpp"
 #include "runtime/process.hpp"
 
@@ -42,13 +42,6 @@ std::uint64_t download_backup(const ReplicaConfig& config, std::uint32_t source_
   return revision;
 }
 
-/// Returns whether the replica holds a signed history that its log lacks.
-bool is_abandoned(const recovery::ReplicaStatus& status) {
-  const auto history = network::parse_history(as_byte_view(status.signed_history()));
-  return history &&
-         history->number != recovery::get_log_history(status.member().generation()).number;
-}
-
 std::uint64_t download_from_any_replica(const ReplicaConfig& config, const DataDirectory& backup,
                                         bool allows_unconfirmed) {
   std::vector<std::string> failures;
@@ -61,7 +54,7 @@ std::uint64_t download_from_any_replica(const ReplicaConfig& config, const DataD
     }
     try {
       const std::uint64_t revision = download_backup(config, index, backup, allows_unconfirmed);
-      if (is_abandoned(*status)) {
+      if (is_history_abandoned(*status)) {
         fmt::print(stderr,
                    "cedarline: warning: replica {} is fenced: this backup is of an abandoned "
                    "history, and lacks every change of the signed one\n",

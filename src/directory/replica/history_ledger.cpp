@@ -4,6 +4,7 @@
 
 #include "base/result.hpp"
 #include "config/toml_reader.hpp"
+#include "config/values.hpp"
 #include "runtime/files.hpp"
 
 namespace cedarline::directory {
@@ -36,6 +37,11 @@ HistoryLedger::HistoryLedger(const std::filesystem::path& signing_key_file)
   replica_count_ = root.get_value("replica_count").to_integer(0, overlay::replicas_max);
   staged_backup_id_ = root.get_value("staged_backup_id").to_integer(0, UINT32_MAX);
   staged_replicas_ = root.get_value("staged_replicas").to_integer(0, UINT32_MAX);
+  if (const auto directories = root.find_value("staged_runtime_dirs")) {
+    for (const config::Value& value : directories->to_array(0, overlay::replicas_max)) {
+      staged_runtime_directories_.insert(value.to_text());
+    }
+  }
   document.reject_unknown_keys();
 }
 
@@ -43,13 +49,15 @@ std::uint32_t HistoryLedger::draw_number(std::uint32_t previous_version,
                                          std::uint32_t requested_number) {
   last_number_ = choose_number(previous_version, requested_number);
   staged_replicas_ = 0;
+  staged_runtime_directories_.clear();
   write_file();
   return last_number_;
 }
 
 std::uint32_t HistoryLedger::stage_restore(std::uint32_t previous_version,
                                            std::uint32_t requested_number, std::uint32_t backup_id,
-                                           std::uint32_t replica_index) {
+                                           std::uint32_t replica_index,
+                                           const std::filesystem::path& runtime_directory) {
   const std::uint32_t replica_bit = 1U << replica_index;
   const bool continues_restore = staged_replicas_ != 0 && backup_id == staged_backup_id_ &&
                                  last_number_ > previous_version &&
@@ -59,6 +67,10 @@ std::uint32_t HistoryLedger::stage_restore(std::uint32_t previous_version,
     last_number_ = choose_number(previous_version, requested_number);
     staged_backup_id_ = backup_id;
     staged_replicas_ = 0;
+    staged_runtime_directories_.clear();
+  }
+  if ((staged_replicas_ & replica_bit) == 0) {
+    staged_runtime_directories_.insert(runtime_directory);
   }
   staged_replicas_ |= replica_bit;
   write_file();
@@ -90,14 +102,18 @@ std::uint32_t HistoryLedger::choose_number(std::uint32_t previous_version,
 }
 
 void HistoryLedger::write_file() const {
+  std::vector<std::string> directories;
+  for (const std::filesystem::path& directory : staged_runtime_directories_) {
+    directories.push_back(config::quote_string(directory.string()));
+  }
   runtime::write_file_atomically(
       path_,
       fmt::format(
           "# The histories that the signing key has signed. Keep and copy it with that key.\n"
           "version = {}\nlast_number = {}\nhistory_version = {}\nreplica_count = {}\n"
-          "staged_backup_id = {}\nstaged_replicas = {}\n",
+          "staged_backup_id = {}\nstaged_replicas = {}\nstaged_runtime_dirs = [{}]\n",
           ledger_format_version, last_number_, version_, replica_count_, staged_backup_id_,
-          staged_replicas_));
+          staged_replicas_, fmt::join(directories, ", ")));
 }
 
 }  // namespace cedarline::directory

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <bit>
 #include <filesystem>
+#include <set>
 
 #include "overlay/config.hpp"
 
@@ -32,9 +33,14 @@ class HistoryLedger {
   std::uint32_t draw_number(std::uint32_t previous_version, std::uint32_t requested_number);
   /// The same, but the replicas that are restored from one backup, once each, share a number.
   std::uint32_t stage_restore(std::uint32_t previous_version, std::uint32_t requested_number,
-                              std::uint32_t backup_id, std::uint32_t replica_index);
+                              std::uint32_t backup_id, std::uint32_t replica_index,
+                              const std::filesystem::path& runtime_directory);
   /// Of the last number.
   std::uint32_t count_staged_replicas() const { return std::popcount(staged_replicas_); }
+  /// Of those replicas, on the hosts where their commands ran.
+  const std::set<std::filesystem::path>& get_staged_runtime_directories() const {
+    return staged_runtime_directories_;
+  }
 
   /// Records that `history` is in force, unless a later one is.
   void record_history(const overlay::History& history);
@@ -60,6 +66,7 @@ class HistoryLedger {
   std::uint32_t staged_backup_id_ = 0;
   /// Bit I is for replica I.
   std::uint32_t staged_replicas_ = 0;
+  std::set<std::filesystem::path> staged_runtime_directories_;
 };
 
 }  // namespace cedarline::directory

@@ -94,13 +94,14 @@ StagedHistory HistorySigner::stage_history(std::uint32_t previous_version,
   }
   const runtime::Descriptor lock = lock_signing_key(key_path_, /*waits=*/true);
   HistoryLedger ledger(key_path_);
-  const std::uint32_t number =
-      ledger.stage_restore(previous_version, epoch_floor_, backup_id, config_.index);
+  const std::uint32_t number = ledger.stage_restore(previous_version, epoch_floor_, backup_id,
+                                                    config_.index, config_.runtime_directory);
   const std::uint32_t staged_count = ledger.count_staged_replicas();
   // A replica that was restored by mistake, and has rejoined since, is still in the ledger.
   return {sign_history(number, replica_count), staged_count,
           recovery::Quorum::from_replica_count(replica_count).is_reached_by(staged_count) &&
-              (replica_count == 1 || !has_serving_replica(config_))};
+              (replica_count == 1 || !has_serving_replica(config_)),
+          ledger.get_staged_runtime_directories()};
 }
 
 void HistorySigner::record_history(const overlay::History& history) const {

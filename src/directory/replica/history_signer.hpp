@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 
@@ -25,6 +26,8 @@ struct StagedHistory {
   std::uint32_t staged_replica_count = 0;
   /// The operator has abandoned the previous history, whatever the other replicas do.
   bool is_in_force = false;
+  /// Of the staged replicas, as far as the ledger has them.
+  std::set<std::filesystem::path> runtime_directories;
 };
 
 class HistorySigner {

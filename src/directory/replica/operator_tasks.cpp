@@ -166,7 +166,26 @@ void check_single_replica(const recovery::Generation& backup,
   }
 }
 
-void describe_restore(std::uint64_t revision, const StagedHistory& staged, std::ostream& output) {
+/// A replica that was restored earlier, and starts without the history, takes its restore for a
+/// mistaken one. Returns whether each has it: one that runs, or is on another host, has not.
+bool inform_staged_replicas(const StagedHistory& staged, const fs::path& own_runtime_directory) {
+  std::uint32_t informed_count = 1;
+  for (const fs::path& directory : staged.runtime_directories) {
+    try {
+      if (directory != own_runtime_directory && fs::exists(directory / "lock")) {
+        const runtime::DirectoryLock lock(directory, /*timeout=*/0s);
+        write_signed_history(directory, staged.history.signed_form);
+        ++informed_count;
+      }
+    } catch (const std::runtime_error& error) {
+      fmt::print(stderr, "cedarline: warning: {}\n", error.what());
+    }
+  }
+  return informed_count >= staged.staged_replica_count;
+}
+
+void describe_restore(std::uint64_t revision, const StagedHistory& staged, bool are_all_informed,
+                      std::ostream& output) {
   output << fmt::format("Restored revision {}.\n", revision);
   const overlay::History& history = staged.history;
   if (history.signed_form.empty()) {
@@ -174,7 +193,10 @@ void describe_restore(std::uint64_t revision, const StagedHistory& staged, std::
         "History {} is unsigned, so no client stops a replica with the earlier data.\n",
         history.number);
   } else if (staged.is_in_force) {
-    output << fmt::format("History {} is in force once this replica starts.\n", history.number);
+    output << fmt::format(
+        "History {} is in force once this replica starts.{}\n", history.number,
+        are_all_informed ? ""
+                         : " Start it first: until then, the others can serve the earlier data.");
   } else {
     output << fmt::format(
         "History {} is staged on {} of {} replicas. Restore the others before you start any.\n",
@@ -265,7 +287,9 @@ void restore_backup(const fs::path& config_file, const fs::path& backup_director
     signer.record_history(staged.history);
     write_signed_history(config.runtime_directory, staged.history.signed_form);
   }
-  describe_restore(revision, staged, output);
+  describe_restore(revision, staged,
+                   staged.is_in_force && inform_staged_replicas(staged, config.runtime_directory),
+                   output);
   describe_history_wait(has_had_rosters, options.witness_leases, output);
 }
 

@@ -1,14 +1,34 @@
 #pragma once
 
 #include "directory/recovery/configuration.hpp"
+#include "directory/recovery/history.hpp"
 #include "directory/recovery/lag_detector.hpp"
 #include "directory/replica/recovery_assessment.hpp"
 #include "protocol/directory/recovery_advice.hpp"
+#include "protocol/network/signed_history.hpp"
 
 namespace cedarline::directory {
 
+/// Whether the replica holds a signed history that its log lacks.
+inline bool is_history_abandoned(const recovery::ReplicaStatus& status) {
+  const recovery::Generation& generation = status.member().generation();
+  const overlay::History log_history = recovery::get_log_history(generation);
+  const auto history = network::parse_history(as_byte_view(status.signed_history()));
+  // A log's own signed history reaches the status a moment after its first leader.
+  return history &&
+         (history->get_version() > log_history.get_version() ||
+          (history->number != log_history.number && generation.signed_history().empty()));
+}
+
 /// Returns nothing while the replicas serve, or recover by themselves, and on a removed replica.
 inline std::optional<RecoveryAdvice> find_recovery_advice(const recovery::ClusterView& view) {
+  if (const recovery::ReplicaSet with_leader =
+          view.select_members(&recovery::MemberStatus::has_leader);
+      with_leader.any() &&
+      recovery::is_subset(with_leader, view.select_replicas(is_history_abandoned))) {
+    return RecoveryAdvice{.replica_count = static_cast<std::uint8_t>(view.get_replica_count()),
+                          .is_fenced = true};
+  }
   const auto missing = recovery::find_blocked_formation(view);
   if (!missing) {
     return std::nullopt;

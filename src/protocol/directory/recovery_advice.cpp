@@ -31,6 +31,11 @@ std::vector<std::uint32_t> RecoveryAdvice::list_missing_replicas() const {
 }
 
 std::string RecoveryAdvice::describe_cause() const {
+  if (is_fenced) {
+    return "The running replicas are fenced: their data lacks the history that the operator has "
+           "signed. Start the replicas that have it, or finish the `restore`. To keep this data "
+           "instead, run `backup` and restore that on every replica.";
+  }
   if (missing_replicas == 0) {
     return "Waiting does not help. The replicas conflict, or too many disks are empty or damaged: "
            "`state` in each one's "
@@ -54,7 +59,7 @@ std::string RecoveryAdvice::describe_cause() const {
 }
 
 std::string RecoveryAdvice::format_command() const {
-  if (missing_replicas != 0 && !is_lease_ending) {
+  if (is_fenced || (missing_replicas != 0 && !is_lease_ending)) {
     return {};
   }
   return fmt::format("cedarline recover --config replica.toml{}{} --accept-data-loss",
@@ -63,6 +68,9 @@ std::string RecoveryAdvice::format_command() const {
 }
 
 std::string RecoveryAdvice::describe_loss_condition() const {
+  if (is_fenced) {
+    return "Keeping this data loses every change of the signed history.";
+  }
   const std::string count_change = std::bit_width(unreachable_replicas) > replica_count
                                        ? " " + describe_count_change(replica_count)
                                        : "";

@@ -20,13 +20,16 @@ struct RecoveryAdvice {
   std::uint8_t unreachable_replicas = 0;
   /// On how many running replicas each acknowledged write was provably stored.
   std::uint8_t copy_count = 0;
+  /// The replicas have a quorum, but their log lacks the signed history.
+  bool is_fenced = false;
   /// Not sent. The reader sets it from WitnessStatus::is_lease_ending.
   bool is_lease_ending = false;
 
   std::vector<std::uint32_t> list_missing_replicas() const;
   std::string describe_cause() const;
   /// It is empty while replicas are missing, unless is_lease_ending. They may only be rebooting,
-  /// and their return ends the wait without the loss that `recover` risks.
+  /// and their return ends the wait without the loss that `recover` risks. It is also empty with
+  /// is_fenced.
   std::string format_command() const;
   std::string describe_loss_condition() const;
 

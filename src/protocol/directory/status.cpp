@@ -41,11 +41,12 @@ Bytes encode_status_reply(std::uint64_t nonce, const ReplicaStatus& status) {
                static_cast<std::uint8_t>(status.is_shedding), status.admission_rate,
                status.backlog_ms);
   const RecoveryAdvice advice = status.recovery_advice.value_or(RecoveryAdvice());
-  writer.write(advice.replica_count, advice.missing_replicas, advice.unreachable_replicas);
+  writer.write(advice.replica_count, advice.missing_replicas, advice.unreachable_replicas,
+               advice.copy_count, static_cast<std::uint8_t>(advice.is_fenced));
   const RecentTelemetry& telemetry = status.telemetry;
   writer.write(telemetry.success_count, telemetry.failure_count, telemetry.unanswered_count,
                telemetry.client_time_ms, telemetry.unattached_time_ms);
-  writer.write(advice.copy_count, status.network_id);
+  writer.write(status.network_id);
   writer.write(static_cast<std::uint8_t>(status.network_serial.has_value()),
                status.network_serial.value_or(0),
                static_cast<std::uint8_t>(status.is_network_file_damaged));
@@ -73,7 +74,9 @@ std::optional<ReplicaStatus> parse_status_reply(ByteView datagram, std::uint64_t
                        .backlog_ms = reader.read<std::uint32_t>()};
   const RecoveryAdvice advice{.replica_count = reader.read<std::uint8_t>(),
                               .missing_replicas = reader.read<std::uint8_t>(),
-                              .unreachable_replicas = reader.read<std::uint8_t>()};
+                              .unreachable_replicas = reader.read<std::uint8_t>(),
+                              .copy_count = reader.read<std::uint8_t>(),
+                              .is_fenced = reader.read<std::uint8_t>() != 0};
   if (advice.replica_count != 0) {
     status.recovery_advice = advice;
   }
@@ -82,25 +85,20 @@ std::optional<ReplicaStatus> parse_status_reply(ByteView datagram, std::uint64_t
                       .unanswered_count = reader.read<std::uint32_t>(),
                       .client_time_ms = reader.read<std::uint64_t>(),
                       .unattached_time_ms = reader.read<std::uint64_t>()};
-  // An earlier version sends none of these fields, which then read as 0.
-  wire::Reader extension(reader.read_remaining());
-  if (const auto copy_count = extension.read<std::uint8_t>(); status.recovery_advice) {
-    status.recovery_advice->copy_count = copy_count;
-  }
-  status.network_id = extension.read<std::uint64_t>();
-  const bool has_network_serial = extension.read<std::uint8_t>() != 0;
-  if (const auto serial = extension.read<std::uint32_t>(); has_network_serial) {
+  status.network_id = reader.read<std::uint64_t>();
+  const bool has_network_serial = reader.read<std::uint8_t>() != 0;
+  if (const auto serial = reader.read<std::uint32_t>(); has_network_serial) {
     status.network_serial = serial;
   }
-  status.is_network_file_damaged = extension.read<std::uint8_t>() != 0;
-  status.history_number = extension.read<std::uint32_t>();
-  status.resize_count = extension.read<std::uint32_t>();
-  status.replica_count = extension.read<std::uint8_t>();
-  status.unreachable_supernode_count = extension.read<std::uint32_t>();
-  status.evicted_supernode_count = extension.read<std::uint32_t>();
-  status.loopback_supernode_count = extension.read<std::uint32_t>();
-  status.witnesses = extension.read<WitnessStatus>();
-  status.spare_replicas = extension.read<std::uint8_t>();
+  status.is_network_file_damaged = reader.read<std::uint8_t>() != 0;
+  status.history_number = reader.read<std::uint32_t>();
+  status.resize_count = reader.read<std::uint32_t>();
+  status.replica_count = reader.read<std::uint8_t>();
+  status.unreachable_supernode_count = reader.read<std::uint32_t>();
+  status.evicted_supernode_count = reader.read<std::uint32_t>();
+  status.loopback_supernode_count = reader.read<std::uint32_t>();
+  status.witnesses = reader.read<WitnessStatus>();
+  status.spare_replicas = reader.read<std::uint8_t>();
   return reader.is_valid() && nonce == expected_nonce ? std::optional(status) : std::nullopt;
 }
 
