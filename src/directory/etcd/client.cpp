@@ -139,10 +139,6 @@ std::optional<std::uint32_t> Entry::get_loss_time() const {
   return is_loss_marker_size(data.size()) ? std::optional(loss_time) : std::nullopt;
 }
 
-bool Entry::raises_version_offset() const { return data.size() == loss_marker_size; }
-
-bool Entry::raises_minimum_version_offset() const { return data.size() == loss_marker_size - 1; }
-
 // etcd's own linearizable read is never used: 3.4 can answer it from a stale read index after a
 // pause of its process (etcd issue 20418), and it stalls the Raft loop at long round trips.
 void Client::wait_for_committed_entries() {

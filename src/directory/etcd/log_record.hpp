@@ -31,8 +31,8 @@ bool decode_entry_value(std::string& value);
 /// Returns the checksum that an entry's value ends in.
 std::uint32_t get_entry_checksum(std::string_view value);
 
-/// A loss marker is an entry of only a time and two zero bytes; commit 6eebdbf wrote one, and
-/// ff51f76 none. It means that entries before it may have been lost.
+/// A loss marker is an entry of only a time and two zero bytes; earlier versions wrote
+/// fewer of those. It means that entries before it may have been lost.
 inline constexpr std::size_t loss_marker_size = sizeof(std::uint32_t) + 2;
 constexpr bool is_loss_marker_size(std::size_t entry_size) {
   return entry_size >= sizeof(std::uint32_t) && entry_size <= loss_marker_size;

@@ -23,10 +23,6 @@ struct Entry {
 
   /// Returns nothing unless the entry is a loss marker.
   std::optional<std::uint32_t> get_loss_time() const;
-  /// True for a loss marker of this version.
-  bool raises_version_offset() const;
-  /// True for a loss marker of commit 6eebdbf.
-  bool raises_minimum_version_offset() const;
 };
 
 /// The entries up to `last_revision`. A revision that holds a configuration has no entry.

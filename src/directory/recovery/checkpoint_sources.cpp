@@ -15,7 +15,7 @@ std::optional<MemberStatus> find_unfollowed_log(const ClusterView& view) {
     }
     // A minority that reports a leader may have been paused while the others were restored.
     const Generation& generation = voter.member().generation();
-    if (get_history_number(own.member().generation()) > get_history_number(generation) &&
+    if (own.member().generation().history_number() > generation.history_number() &&
         !Quorum::from_configuration(generation.configuration()).is_reached_by(voters.size())) {
       return std::nullopt;
     }

@@ -49,7 +49,7 @@ std::vector<std::uint32_t> list_active_voters(const ClusterView& view) {
   std::pair<std::uint32_t, std::uint64_t> newest_rank;
   for (const std::uint32_t index : list_indexes(view.select_members(&MemberStatus::has_leader))) {
     const MemberStatus& member = view.statuses[index]->member();
-    const std::pair rank(get_history_number(member.generation()), member.generation().number());
+    const std::pair rank(member.generation().history_number(), member.generation().number());
     if (member.role() != ROLE_VOTER || rank < newest_rank ||
         find_superseding_replica(view, member.generation())) {
       continue;

@@ -15,6 +15,9 @@ namespace cedarline::directory::recovery {
 /// Above the revision of an empty store, so that the first generation starts from the import.
 inline constexpr std::uint64_t imported_revision = 1;
 
+/// That of `init` and `import`.
+inline constexpr std::uint32_t initial_history_number = 1;
+
 /// By replica index.
 using ReplicaSet = std::bitset<8>;
 

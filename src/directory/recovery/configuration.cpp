@@ -35,7 +35,7 @@ std::optional<std::uint32_t> find_newest_configuration_owner(const ClusterView& 
     const Generation& generation = *find_disk_generation(view, index);
     const Configuration& configuration = generation.configuration();
     return std::tuple(
-        !generation.is_origin(), get_history_number(generation),
+        !generation.is_origin(), generation.history_number(),
         generation.has_configuration() ? configuration.generation_number() : generation.number(),
         configuration.revision());
   };

@@ -45,7 +45,7 @@ std::vector<MemberAddress> list_voters(const FormationPlan& plan) {
 bool has_missed_restore(const Offer& offer, const Offer& restored) {
   return is_restored_after(restored, offer) ||
          (restored.generation().is_origin() && offer.store().generation_number() != 0 &&
-          get_history_number(restored.generation()) > get_history_number(offer.store()));
+          restored.generation().history_number() > offer.store().history_number());
 }
 
 /// A majority that was restored shows what the operator wants, whichever replicas participate.
@@ -63,11 +63,11 @@ std::optional<std::uint32_t> find_missed_restore(const ClusterView& view, Replic
 void assign_numbers(FormationPlan& plan, const Offers& offers) {
   const Offer& source = plan.source_offer;
   plan.history_number = std::max(source.operator_override().history_number(),
-                                 source.has_log() ? 0 : get_history_number(source.store()));
+                                 source.has_log() ? 0 : source.store().history_number());
   for (const Offer* offer : offers) {
     if (!is_restored_after(*offer, source)) {
       plan.generation_number = std::max(plan.generation_number, offer->generation().number());
-      plan.history_number = std::max(plan.history_number, get_history_number(offer->generation()));
+      plan.history_number = std::max(plan.history_number, offer->generation().history_number());
     }
   }
   plan.generation_number += source.has_operator_override() ? forced_generation_step : 1;
@@ -79,7 +79,7 @@ std::string find_signed_history(const FormationPlan& plan, const Offers& offers)
     return request.signed_history();
   }
   const auto found = std::ranges::find_if(offers, [&](const Offer* offer) {
-    return get_history_number(offer->generation()) == plan.history_number &&
+    return offer->generation().history_number() == plan.history_number &&
            !offer->generation().signed_history().empty();
   });
   return found != offers.end() ? (*found)->generation().signed_history() : std::string();
@@ -102,7 +102,7 @@ std::optional<UnconfirmedStart> find_unconfirmed_start(const FormationPlan& plan
     return std::nullopt;
   }
   UnconfirmedStart start;
-  start.set_previous_history_number(get_history_number(end));
+  start.set_previous_history_number(end.history_number());
   start.set_revision(end.revision());
   return start;
 }
@@ -134,7 +134,7 @@ bool lacks_store_copies(const FormationPlan& plan) {
 /// which may lack a network id.
 bool may_accept_foreign_source(const ReplicaStatus& own, const Offer& source,
                                Generation generation) {
-  generation.set_history_number(derive_history_number(0, 0));
+  generation.set_history_number(initial_history_number);
   return own.member().offer().is_withheld() ||
          (!source.has_operator_override() &&
           !find_replacement_objection(own, generation, generation.network_id()));
@@ -186,7 +186,7 @@ std::optional<std::string> find_plan_defect(const FormationPlan& plan, const Clu
   Generation continued = *generation;
   if (!source.has_operator_override() && source.has_log()) {
     continued.set_network_id(source.generation().network_id());
-    continued.set_history_number(get_history_number(source.generation()));
+    continued.set_history_number(source.generation().history_number());
   }
   if (const auto index = find_key_conflict(plan, view)) {
     return fmt::format(
@@ -286,8 +286,8 @@ void set_ancestors(Generation& generation, const FormationPlan& plan,
 }  // namespace
 
 bool FormationPlan::needs_loss_marker() const {
-  return history_number > (source_offer.has_log() ? get_history_number(source_offer.generation())
-                                                  : get_history_number(source_offer.store()));
+  return history_number > (source_offer.has_log() ? source_offer.generation().history_number()
+                                                  : source_offer.store().history_number());
 }
 
 bool FormationPlan::has_foreign_source() const {
@@ -433,7 +433,7 @@ std::optional<Generation> derive_generation(const FormationPlan& plan,
     ancestors.push_back(source.store());
     set_ancestors(generation, plan, ancestors);
     // An empty log ranks below every other of its history.
-    generation.mutable_seed_position()->set_history_number(get_history_number(source.store()));
+    generation.mutable_seed_position()->set_history_number(source.store().history_number());
     return generation;
   }
 
@@ -442,7 +442,7 @@ std::optional<Generation> derive_generation(const FormationPlan& plan,
   if (std::ranges::any_of(plan.stores, [&](const StorePosition& store) {
         return store.revision() > last_revision &&
                (store.generation_id() == parent.id() ||
-                (get_history_number(store) == get_history_number(parent) &&
+                (store.history_number() == parent.history_number() &&
                  store.generation_number() > parent.number()));
       })) {
     return std::nullopt;
@@ -471,7 +471,7 @@ std::optional<LogPosition> rank_log(const Generation& generation, std::uint64_t 
                                           : std::nullopt;
   }
   LogPosition position;
-  position.set_history_number(get_history_number(generation));
+  position.set_history_number(generation.history_number());
   position.set_generation_number(generation.number());
   position.set_term(term);
   position.set_index(index);

@@ -60,7 +60,7 @@ bool is_removal_known(const ClusterView& view, std::uint32_t index, const Genera
                         return other.has_configuration() &&
                                !is_foreign(other.network_id(), view.network_id) &&
                                other.configuration().replica_count() <= index &&
-                               get_history_number(other) < history_number_end &&
+                               other.history_number() < history_number_end &&
                                is_older(generation.configuration(), other.configuration());
                       })
       .has_value();
@@ -72,13 +72,13 @@ std::optional<std::uint32_t> find_contestant(const ClusterView& view, const Hist
   if (!history.has_unconfirmed_start()) {
     return std::nullopt;
   }
-  const std::uint32_t history_number = get_history_number(history);
+  const std::uint32_t history_number = history.history_number();
   const std::pair start(history.unconfirmed_start().previous_history_number(),
                         history.unconfirmed_start().revision());
   const auto is_beyond_start = [&](const StorePosition* position) {
     return !is_foreign(position->network_id(), view.network_id) &&
-           get_history_number(*position) < history_number &&
-           std::pair(get_history_number(*position), position->revision()) > start;
+           position->history_number() < history_number &&
+           std::pair(position->history_number(), position->revision()) > start;
   };
   std::optional<std::uint32_t> contestant;
   for (std::uint32_t index = 0; index < ReplicaSet().size(); ++index) {
@@ -91,10 +91,10 @@ std::optional<std::uint32_t> find_contestant(const ClusterView& view, const Hist
     }
     const Generation& generation = status->member().generation();
     const Configuration& configuration = generation.configuration();
-    if (get_history_number(generation) > history_number && !generation.has_unconfirmed_start()) {
+    if (generation.history_number() > history_number && !generation.has_unconfirmed_start()) {
       return std::nullopt;
     }
-    if (get_history_number(generation) == history_number) {
+    if (generation.history_number() == history_number) {
       // Release 0.2 let it grow once three replicas had its store, a majority of any count.
       if (index > 0 || configuration.participants() != make_replica_range(1)) {
         return std::nullopt;
@@ -112,8 +112,8 @@ std::optional<std::uint32_t> find_contestant(const ClusterView& view, const Hist
 bool has_run_later_history(const ClusterView& view, const ReplicaStatus& status,
                            std::uint32_t history_number) {
   const auto is_later = [&](const auto& history) {
-    return history.network_id() == view.network_id &&
-           get_history_number(history) > history_number && !find_contestant(view, history);
+    return history.network_id() == view.network_id && history.history_number() > history_number &&
+           !find_contestant(view, history);
   };
   return (status.member().has_leader() && is_later(status.member().generation())) ||
          std::ranges::any_of(list_applied_positions(status), [&](const StorePosition* position) {
@@ -126,7 +126,7 @@ bool has_entries_missing_from(const ReplicaStatus& status, const Generation& own
                               const Generation& generation) {
   return std::ranges::any_of(list_applied_positions(status), [&](const StorePosition* position) {
     const DataVerdict verdict = judge_entries(*position, generation);
-    return get_history_number(*position) == get_history_number(generation) &&
+    return position->history_number() == generation.history_number() &&
            judge_entries(*position, own_generation) == DataVerdict::contained &&
            (verdict == DataVerdict::missing || verdict == DataVerdict::foreign_data);
   });
@@ -138,7 +138,7 @@ bool has_entries_of_larger_directory(const ReplicaStatus& status, std::uint64_t 
   const Generation& other = status.member().generation();
   return other.network_id() == network_id && generation.has_configuration() &&
          other.configuration().replica_count() > generation.configuration().replica_count() &&
-         get_history_number(other) == get_history_number(generation) &&
+         other.history_number() == generation.history_number() &&
          has_entries_missing_from(status, other, generation);
 }
 
@@ -236,7 +236,7 @@ StorePosition make_position(const Generation& generation, std::uint64_t revision
   position.set_generation_id(generation.id());
   position.set_revision(revision);
   position.set_generation_number(generation.number());
-  position.set_history_number(get_history_number(generation));
+  position.set_history_number(generation.history_number());
   position.set_network_id(generation.network_id());
   if (generation.has_unconfirmed_start()) {
     *position.mutable_unconfirmed_start() = generation.unconfirmed_start();
@@ -246,7 +246,6 @@ StorePosition make_position(const Generation& generation, std::uint64_t revision
 
 StorePosition make_restored_position(StorePosition position) {
   position.set_generation_id(derive_restored_id(position.generation_id(), position.revision()));
-  position.set_history_number(get_history_number(position));
   position.clear_generation_number();
   return position;
 }
@@ -268,7 +267,7 @@ DataVerdict judge_entries(const StorePosition& position, const Generation& repla
       (ancestor != ancestors.end() && position.revision() <= ancestor->revision())) {
     return DataVerdict::contained;
   }
-  if (get_history_number(position) < get_history_number(replacement) &&
+  if (position.history_number() < replacement.history_number() &&
       (position.network_id() == 0 || position.network_id() == replacement.network_id())) {
     return DataVerdict::abandoned;
   }
@@ -326,7 +325,7 @@ std::optional<std::uint32_t> find_superseding_replica(const ClusterView& view,
     return index;
   }
   return find_replica(view, [&](const ReplicaStatus& status) {
-    return has_run_later_history(view, status, get_history_number(generation)) ||
+    return has_run_later_history(view, status, generation.history_number()) ||
            has_entries_of_larger_directory(status, view.network_id, generation);
   });
 }
@@ -369,9 +368,9 @@ std::optional<std::uint32_t> find_unlisted_member(const ClusterView& view) {
   }
   for (const auto& [index, status] : view.unlisted_statuses) {
     const Generation& generation = status.member().generation();
-    const bool is_current = get_history_number(generation) == get_history_number(newest)
+    const bool is_current = generation.history_number() == newest.history_number()
                                 ? !is_older(generation.configuration(), newest.configuration())
-                                : get_history_number(generation) > get_history_number(newest);
+                                : generation.history_number() > newest.history_number();
     // The history of a restored origin counts only once a majority of the directory was restored.
     if (((is_current || (newest.is_origin() && may_belong_to_majority(view, index, generation))) &&
          generation.configuration().replica_count() > view.get_replica_count()) ||

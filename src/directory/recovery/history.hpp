@@ -15,23 +15,8 @@ namespace cedarline::directory::recovery {
 /// Added to the generation number by an override or a restore.
 inline constexpr std::uint64_t forced_generation_step = 1000;
 
-/// Files of earlier versions have no history number, but their generation numbers show each step.
-inline std::uint32_t derive_history_number(std::uint32_t stored_number,
-                                           std::uint64_t generation_number) {
-  return stored_number != 0 ? stored_number : generation_number / forced_generation_step + 1;
-}
-inline std::uint32_t get_history_number(const Generation& generation) {
-  return derive_history_number(generation.history_number(), generation.number());
-}
-inline std::uint32_t get_history_number(const StorePosition& position) {
-  return derive_history_number(position.history_number(), position.generation_number());
-}
-inline std::uint32_t get_history_number(const LogPosition& position) {
-  return derive_history_number(position.history_number(), position.generation_number());
-}
-
 inline overlay::History get_log_history(const Generation& generation) {
-  return {get_history_number(generation), generation.configuration().resize_count(),
+  return {generation.history_number(), generation.configuration().resize_count(),
           generation.configuration().replica_count()};
 }
 

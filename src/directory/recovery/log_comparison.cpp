@@ -48,7 +48,7 @@ LogVerdict compare_logs(const Generation& own_generation, const LogSummary& own,
     for (const LogSummary::TermEnd& source_end : source.term_ends()) {
       const auto position = rank_log(source_generation, source_end.term(), source_end.index());
       if (own_position && position && position->term() != 0 &&
-          get_history_number(*position) == get_history_number(*own_position) &&
+          position->history_number() == own_position->history_number() &&
           position->generation_number() == own_position->generation_number() &&
           position->term() == own_position->term()) {
         required_revision =

@@ -65,7 +65,7 @@ std::optional<std::string> MemberWatchdog::find_stop_reason(TimePoint now, const
     // A formation that lacked this replica may have taken a lower number than its own, which
     // failed.
     const bool has_quorum =
-        get_history_number(active.generation()) == get_history_number(own.generation()) &&
+        active.generation().history_number() == own.generation().history_number() &&
         view.get_service_quorum().is_reached_by(voters.size());
     if (active.generation().id() != own.generation().id() &&
         (has_quorum || active.generation().number() >= own.generation().number())) {

@@ -10,14 +10,14 @@ namespace cedarline::directory::recovery {
 namespace {
 
 auto rank_log_position(const Offer& offer) {
-  return std::tuple(offer.has_log(), get_history_number(offer.log()),
-                    offer.log().generation_number(), offer.log().term(), offer.log().index());
+  return std::tuple(offer.has_log(), offer.log().history_number(), offer.log().generation_number(),
+                    offer.log().term(), offer.log().index());
 }
 
 // Revisions rise throughout a history, and a restored store has no generation number.
 auto rank_store(const Offer* offer) {
-  return std::tuple(offer->has_store(), get_history_number(offer->store()),
-                    offer->store().revision(), offer->store().generation_number());
+  return std::tuple(offer->has_store(), offer->store().history_number(), offer->store().revision(),
+                    offer->store().generation_number());
 }
 
 auto rank_offer(const Offer* offer) {
@@ -52,9 +52,9 @@ bool is_at_origin(const Offers& offers, Quorum quorum) {
 
 /// Whether `offer` shows that `history_number`, or a later one, has had a leader.
 bool has_run_history(const Offer& offer, std::uint32_t history_number) {
-  return (offer.log().term() != 0 && get_history_number(offer.log()) >= history_number) ||
+  return (offer.log().term() != 0 && offer.log().history_number() >= history_number) ||
          (offer.store().generation_number() != 0 &&
-          get_history_number(offer.store()) >= history_number);
+          offer.store().history_number() >= history_number);
 }
 
 /// An origin that was written or copied after the directory had started has replaced a disk.
@@ -64,7 +64,7 @@ bool is_replaced_by_origin(const Offer& offer, const Offers& offers) {
   return origin.is_origin() &&
          (is_restored_after(offer, highest) ||
           (!origin.has_accepted_plan() && std::ranges::any_of(offers, [&](const Offer* other) {
-            return has_run_history(*other, get_history_number(origin));
+            return has_run_history(*other, origin.history_number());
           })));
 }
 
@@ -84,8 +84,8 @@ std::optional<Source> select_source(const Offers& offers, bool is_forced) {
   if (!logs.empty()) {
     const Offer* const highest = std::ranges::max(logs, {}, rank_offer);
     if (!is_forced ||
-        std::pair(get_history_number((*newest)->store()), (*newest)->store().revision()) <=
-            std::pair(get_history_number(highest->log()), highest->last_revision())) {
+        std::pair((*newest)->store().history_number(), (*newest)->store().revision()) <=
+            std::pair(highest->log().history_number(), highest->last_revision())) {
       return make_source(highest);
     }
   }
@@ -103,7 +103,7 @@ bool has_higher_log(const Offer& offer, const Offer& other) {
 
 bool is_restored_after(const Offer& offer, const Offer& source) {
   return offer.generation().is_origin() && source.has_log() &&
-         get_history_number(offer.generation()) > get_history_number(source.generation());
+         offer.generation().history_number() > source.generation().history_number();
 }
 
 std::optional<std::string> find_visible_loss(const Offers& offers, std::size_t absent_count,

@@ -36,7 +36,7 @@ std::uint64_t download_backup(const ReplicaConfig& config, std::uint32_t source_
       {.network_id = load_network_id(config.key_directory),
        .generation_number = generation.number(),
        // For a backup that is started as a data_dir: it stays below the next signed number.
-       .history_number = recovery::get_history_number(generation) + history_number_step / 2,
+       .history_number = generation.history_number() + history_number_step / 2,
        .source_configuration = generation.configuration()});
   backup.clean_up();
   return revision;

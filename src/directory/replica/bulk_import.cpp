@@ -11,6 +11,7 @@
 #include "directory/replica/origin.hpp"
 #include "directory/replica/replica_config.hpp"
 #include "directory/store/store_builder.hpp"
+#include "migration/directory/store_files.hpp"
 #include "runtime/files.hpp"
 #include "runtime/process.hpp"
 
@@ -32,7 +33,7 @@ void check_unused(const ReplicaConfig& config) {
   if (!generation || !generation->is_origin()) {
     throw InputError(refusal);
   }
-  if (RocksStore(data_directory.get_store_path()).get_position().revision() != 0) {
+  if (migration::open_store(data_directory.get_store_path())->get_position().revision() != 0) {
     // The origin of `restore` has a higher number.
     throw InputError(generation->number() > 0
                          ? refusal
@@ -125,6 +126,7 @@ void import_accounts(std::span<const fs::path> config_files, std::uint64_t accou
   RunGenerator(builder, account_count, generate_account).generate_runs(thread_count);
   recovery::StorePosition position;
   position.set_revision(recovery::imported_revision);
+  position.set_history_number(recovery::initial_history_number);
   position.set_network_id(network_id);
   builder.finish_store(position);
   {

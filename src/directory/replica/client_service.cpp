@@ -15,6 +15,7 @@
 #include "directory/supervisor/event_log.hpp"
 #include "directory/supervisor/log_follower.hpp"
 #include "directory/supervisor/store_checker.hpp"
+#include "migration/directory/loss_marker.hpp"
 #include "runtime/boot_clock_id.hpp"
 #include "runtime/clock.hpp"
 #include "runtime/thread_sleep.hpp"
@@ -220,10 +221,8 @@ class ClientService final : private ReplicatedLog, private LogFollower::Sink {
         record_loss_cut(store_, revision);
       }
       raise_epoch_floor(store_, *loss_time);
-      if (entry.raises_version_offset()) {
+      if (!migration::apply_earlier_loss_marker(store_, as_byte_view(entry.data))) {
         raise_version_offset(store_);
-      } else if (entry.raises_minimum_version_offset()) {
-        raise_minimum_version_offset(store_);
       }
       store_.commit_revision(revision);
       has_ended_ = true;

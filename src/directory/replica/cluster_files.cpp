@@ -123,7 +123,9 @@ void create_data_directory(const ReplicaConfig& config) {
   const DataDirectory data_directory(config.data_directory);
   data_directory.clean_up();
   const fs::path store_path = data_directory.reset_scratch_path("store");
-  StoreBuilder(store_path, 1).finish_store({});
+  recovery::StorePosition position;
+  position.set_history_number(recovery::initial_history_number);
+  StoreBuilder(store_path, 1).finish_store(position);
   install_origin(data_directory, store_path, {.network_id = load_network_id(config.key_directory)});
 }
 

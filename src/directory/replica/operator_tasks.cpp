@@ -17,6 +17,8 @@
 #include "directory/replica/replica_queries.hpp"
 #include "directory/store/rocks_store.hpp"
 #include "directory/supervisor/replica_state.hpp"
+#include "migration/directory/generation_file.hpp"
+#include "migration/directory/store_files.hpp"
 #include "protocol/directory/recovery_advice.hpp"
 #include "runtime/files.hpp"
 #include "runtime/process.hpp"
@@ -32,7 +34,7 @@ std::uint32_t find_highest_history_version(const recovery::ClusterView& view) {
     if (status && !status->member().offer().is_withheld()) {
       highest =
           std::max({highest, recovery::get_log_history(status->member().generation()).get_version(),
-                    recovery::get_history_number(status->store().position())});
+                    status->store().position().history_number()});
     }
   }
   return highest;
@@ -139,7 +141,7 @@ void describe_risk(const recovery::ClusterView& view, std::uint32_t next_replica
 /// Returns nothing unless `data_directory` has a readable log of this network.
 std::optional<recovery::Generation> read_own_generation(const DataDirectory& data_directory,
                                                         std::uint64_t network_id) {
-  auto generation = read_generation(data_directory.get_log_path());
+  auto generation = migration::open_generation(data_directory.get_log_path());
   return generation && !recovery::is_foreign(generation->network_id(), network_id) ? generation
                                                                                    : std::nullopt;
 }
@@ -221,7 +223,7 @@ void restore_backup(const fs::path& config_file, const fs::path& backup_director
   runtime::raise_open_file_limit();
   const ReplicaConfig config = load_replica_config(config_file);
   const DataDirectory backup(backup_directory);
-  const auto generation = read_generation(backup.get_log_path());
+  const auto generation = migration::open_generation(backup.get_log_path());
   if (!generation) {
     throw InputError(backup_directory.string() + " is not a complete backup");
   }
@@ -246,7 +248,7 @@ void restore_backup(const fs::path& config_file, const fs::path& backup_director
   }
   const fs::path store_path = data_directory.reset_scratch_path("store");
   copy_store(backup.get_store_path(), store_path);
-  std::optional<RocksStore> store(store_path);
+  std::unique_ptr<RocksStore> store = migration::open_store(store_path);
   store->verify_contents();
   const std::uint64_t revision = store->get_position().revision();
   if (revision != generation->revision_base()) {
@@ -271,7 +273,7 @@ void restore_backup(const fs::path& config_file, const fs::path& backup_director
   store->set_generation(position);
   store.reset();
   data_directory.archive_contents();
-  // An earlier version orders histories by their generation numbers alone.
+  // Configurations are ordered by their generation numbers, also across histories.
   const std::uint64_t generation_number =
       std::max(generation->number(), epoch_floor * recovery::forced_generation_step) +
       recovery::forced_generation_step;

@@ -2,6 +2,7 @@
 
 #include "base/bytes.hpp"
 #include "directory/disk/data_directory.hpp"
+#include "directory/recovery/cluster_view.hpp"
 
 namespace cedarline::directory {
 
@@ -13,7 +14,7 @@ struct OriginOptions {
   /// The first generation will have a higher one.
   std::uint64_t generation_number = 0;
   /// If it is above the store's, the log will start with a loss marker.
-  std::uint32_t history_number = 0;
+  std::uint32_t history_number = recovery::initial_history_number;
   // As in recovery::Generation.
   Bytes signed_history;
   bool is_single_replica_confirmed = false;

@@ -3,7 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "directory/replica/client_service.hpp"
-#include "migration/directory/copy_mark.hpp"
+#include "migration/directory/store_files.hpp"
 
 namespace cedarline::directory {
 
@@ -18,10 +18,9 @@ bool SystemStoreIo::has_store() try {
 void SystemStoreIo::serve_from_store(const OpenCallback& report_open,
                                      const std::stop_token& stop_token) {
   const ReplicaConfig config = service_.config.load();
-  const auto store =
-      std::make_shared<RocksStore>(state_.data_directory.get_store_path(),
-                                   std::size_t{config.cache_mib} << 20, config.thread_count);
-  migration::convert_copy_mark(state_.data_directory.get_store_path(), *store);
+  const std::shared_ptr<RocksStore> store =
+      migration::open_store(state_.data_directory.get_store_path(),
+                            std::size_t{config.cache_mib} << 20, config.thread_count);
   state_.store.store(store);
   report_open(store->sync_position());
   redirect_loop_.reset();

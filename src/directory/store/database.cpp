@@ -156,8 +156,9 @@ FileInspection inspect_files(const std::filesystem::path& directory) {
   options.wal_filter = &filter;
   rocksdb::DB* instance = nullptr;
   check_status(rocksdb::DB::OpenForReadOnly(options, directory, &instance));
-  const std::uint64_t flushed_commit_number =
-      read_commit_record(*std::unique_ptr<rocksdb::DB>(instance)).commit_number;
+  std::string value;
+  check_status(std::unique_ptr<rocksdb::DB>(instance)->Get({}, commit_record_key, &value));
+  const std::uint64_t flushed_commit_number = get_commit_number(value);
   return {flushed_commit_number, filter.get_recoverable_commit_number(flushed_commit_number)};
 }
 

@@ -7,8 +7,8 @@
 //
 // Each read verifies its pages. A stale trailer fails on the current pages, and a file that is
 // stale as a whole fails RocksDB's comparison of its unique id with the MANIFEST. A file of an
-// earlier version has no trailer, and is read as it is until a compaction replaces it. With a
-// damaged trailer, a file fails its checksum or differs from the size in the MANIFEST.
+// earlier version has no trailer, and is read as it is until migration::open_store adds one. With
+// a damaged trailer, a file fails its checksum or differs from the size in the MANIFEST.
 #pragma once
 
 #include <rocksdb/env.h>

@@ -41,16 +41,10 @@ RocksStore::RocksStore(const std::filesystem::path& directory, std::size_t cache
   const CommitRecord record = read_commit_record(*database_->instance);
   position_ = record.position;
   commit_number_ = record.commit_number;
-  if (record.digest) {
-    digest_ = *record.digest;
-  } else {
-    const std::deque<std::uint64_t> hashes = scan_queue(ignore_entry);
-    digest_ = {.table_sum = StoreVerifier(*database_->instance).compute_table_sum(),
-               .queue_sum = std::reduce(hashes.begin(), hashes.end())};
-  }
+  digest_ = record.digest;
   certification_ = record.certification;
   committed_digest_ = get_digest();
-  expected_digest_ = record.expected_digest.value_or(committed_digest_);
+  expected_digest_ = record.expected_digest;
   if (committed_digest_ != expected_digest_) {
     throw UncertifiedStoreError(fmt::format(
         "the state digest at revision {} is not the one that a majority certified at revision {} "

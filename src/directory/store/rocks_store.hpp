@@ -29,9 +29,8 @@ class RocksStore final : public KeyValueStore {
  public:
   static constexpr std::size_t default_cache_size = std::size_t{8} << 20;
 
-  /// Opens a store that StoreBuilder or write_checkpoint made. One without a state digest is
-  /// first read in full. Throws UncertifiedStoreError if a commit that applied no log entry has
-  /// changed a replicated key.
+  /// Opens a store that StoreBuilder or write_checkpoint made. Throws UncertifiedStoreError if a
+  /// commit that applied no log entry has changed a replicated key.
   explicit RocksStore(const std::filesystem::path& directory,
                       std::size_t cache_size = default_cache_size, std::uint32_t thread_count = 1);
   ~RocksStore() override;

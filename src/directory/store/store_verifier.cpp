@@ -89,9 +89,8 @@ void StoreVerifier::verify_table_files() const {
 
 void StoreVerifier::verify_table_sum() const {
   rocksdb::ManagedSnapshot snapshot(&instance_);
-  const auto digest = read_commit_record(instance_, snapshot.snapshot()).digest;
-  if (digest && compute_table_sum(snapshot.snapshot()) != digest->table_sum &&
-      !stop_token_.stop_requested()) {
+  const StateDigest digest = read_commit_record(instance_, snapshot.snapshot()).digest;
+  if (compute_table_sum(snapshot.snapshot()) != digest.table_sum && !stop_token_.stop_requested()) {
     throw CorruptStoreError("the store's keys and values do not match its state digest");
   }
 }

@@ -8,6 +8,7 @@
 #include "directory/recovery/log_comparison.hpp"
 #include "directory/supervisor/event_log.hpp"
 #include "directory/supervisor/log_scrubber.hpp"
+#include "migration/directory/generation_file.hpp"
 #include "runtime/files.hpp"
 
 namespace cedarline::directory {
@@ -109,7 +110,7 @@ class SystemMemberIo final : public MemberIo {
     if (!find_installed_directory(log_path_)) {
       return std::nullopt;
     }
-    auto generation = read_generation(log_path_);
+    auto generation = migration::open_generation(log_path_);
     etcd::check_log(generation.has_value(), "the generation file is damaged");
     return generation;
   }

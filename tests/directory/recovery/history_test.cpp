@@ -56,10 +56,10 @@ TEST_F(ReplacementTest, NeedsEveryEntryOfTheOpenStoreTheClosedStoreAndTheLog) {
 
 TEST_F(ReplacementTest, OnlyALaterHistoryOfTheSameNetworkAbandonsEntries) {
   get_position().set_revision(store_revision + 1);
-  replacement.set_history_number(get_history_number(own));
+  replacement.set_history_number(own.history_number());
   replacement.set_number(generation_number + 5 * forced_generation_step);
   EXPECT_TRUE(find_objection());
-  replacement.set_history_number(get_history_number(own) + 1);
+  replacement.set_history_number(own.history_number() + 1);
   EXPECT_EQ(find_objection(), std::nullopt);
   replacement.set_network_id(network_id + 2);
   EXPECT_THAT(find_objection(), Optional(HasSubstr("another network")));
@@ -69,21 +69,12 @@ TEST_F(ReplacementTest, OnlyALaterHistoryOfTheSameNetworkAbandonsEntries) {
 
 TEST_F(ReplacementTest, GenerationThatIsForeignToTheKeyFileReplacesNoDiskWithoutANetworkId) {
   get_position().clear_network_id();
-  replacement.set_history_number(get_history_number(own) + 1);
+  replacement.set_history_number(own.history_number() + 1);
   EXPECT_EQ(find_objection(), std::nullopt);
   replacement.set_network_id(network_id + 1);
   EXPECT_THAT(find_objection(), Optional(HasSubstr("another network than the key file")));
   disk.Clear();
   EXPECT_TRUE(find_objection());
-}
-
-TEST_F(ReplacementTest, FilesOfEarlierVersionsShowTheirHistoryByTheGenerationNumber) {
-  get_position().set_revision(store_revision + 1);
-  get_position().clear_network_id();
-  get_position().clear_history_number();
-  EXPECT_TRUE(find_objection());
-  replacement.set_number(generation_number + forced_generation_step);
-  EXPECT_EQ(find_objection(), std::nullopt);
 }
 
 TEST_F(ReplacementTest, RestoredStoreGivesWayOnlyToALogThatHasItsEntries) {

@@ -99,38 +99,5 @@ TEST_P(StalePageTest, NoStaleRangeGivesAnOutdatedValue) {
 
 INSTANTIATE_TEST_SUITE_P(KeyCounts, StalePageTest, testing::Values(1, 400));
 
-// journal/page-checksums.md. Version 0.2 gave two such files equal block boundaries by chance.
-TEST_F(CompactionTest, ExpectedFailureStaleBlockOfAFileWithoutPageChecksumsIsDetected) {
-  auto database = open_database(path, make_database_options(1 << 20, 1));
-  put_values(*database->instance, 400, "old value");
-  compact_table(*database->instance);
-  const std::string old_contents = runtime::read_file(compact_table(*database->instance)).value();
-  check_status(database->instance->Put({}, "key000001", "new value"));
-  const std::filesystem::path table_path = compact_table(*database->instance);
-  std::uint64_t contents_size = 0;
-  check_status(database->instance->GetEnv()->GetFileSize(table_path, &contents_size));
-  database.reset();
-  std::filesystem::resize_file(table_path, contents_size);
-  std::fstream(table_path) << old_contents.substr(0, 8192);
-  try {
-    EXPECT_NE(RocksStore(path).get_value(as_byte_view("key000001")), make_bytes("old value"));
-  } catch (const CorruptStoreError&) {
-    SUCCEED();
-  }
-}
-
-TEST_F(CompactionTest, FileWithoutPageChecksumsOpensAndIsConvertedByACompaction) {
-  auto database = open_database(path, make_database_options(1 << 20, 1));
-  const std::filesystem::path table_path = compact_table(*database->instance);
-  std::uint64_t contents_size = 0;
-  check_status(database->instance->GetEnv()->GetFileSize(table_path, &contents_size));
-  database.reset();
-  ASSERT_LT(contents_size, std::filesystem::file_size(table_path));
-  std::filesystem::resize_file(table_path, contents_size);
-  EXPECT_TRUE(RocksStore(path).verify_contents());
-  database = open_database(path, make_database_options(1 << 20, 1));
-  EXPECT_TRUE(runtime::read_file(compact_table(*database->instance))->ends_with("CdlPage1"));
-}
-
 }  // namespace
 }  // namespace cedarline::directory

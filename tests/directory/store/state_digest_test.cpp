@@ -1,6 +1,5 @@
 #include "directory/store/database.hpp"
 #include "directory/store/store_fixture.hpp"
-#include "wire/codec.hpp"
 
 namespace cedarline::directory {
 namespace {
@@ -45,19 +44,6 @@ TEST_F(StateDigestTest, DependsOnlyOnTheReplicatedContents) {
   EXPECT_EQ(store.get_digest(), initial_digest);
 }
 
-TEST_F(StateDigestTest, StoreOfFormatVersion2GetsTheSameDigest) {
-  const std::uint64_t expected_digest = write_entries();
-  const std::string position = RocksStore(path).get_position().SerializeAsString();
-  check_status(open_raw_database()->instance->Put({}, "", '\2' + position));
-  for (const std::uint64_t expected_revision : {4, 5}) {
-    RocksStore store(path);
-    EXPECT_EQ(store.get_revision(), Revision{expected_revision});
-    EXPECT_EQ(store.get_digest(), expected_digest);
-    EXPECT_TRUE(store.verify_contents());
-    store.commit_revision(Revision{expected_revision + 1});
-  }
-}
-
 TEST_F(StateDigestTest, DetectsAMissingKey) {
   write_entries();
   EXPECT_TRUE(RocksStore(path).verify_contents());
@@ -73,23 +59,6 @@ TEST_F(StateDigestTest, DetectsAMissingQueueEntryWhenTheQueueIsLoaded) {
   }
   RocksStore store(path);
   EXPECT_THROW(format_entries(store, "q"), CorruptStoreError);
-}
-
-TEST_F(StateDigestTest, StoreOfFormatVersion3OpensWithItsOwnDigest) {
-  const std::uint64_t expected_digest = write_entries();
-  {
-    const auto database = open_raw_database();
-    const CommitRecord record = read_commit_record(*database->instance);
-    wire::Writer header;
-    header.write(std::uint8_t{3}, record.commit_number, record.digest.value());
-    // Version 0.2 padded the position with fields that set its revision to 0.
-    const std::string padding{recovery::StorePosition::kRevisionFieldNumber << 3, 0};
-    check_status(database->instance->Put({}, "",
-                                         std::string(as_string_view(header.get_view())) + padding +
-                                             record.position.SerializeAsString()));
-  }
-  RocksStore(path).commit_revision(Revision{5});
-  EXPECT_EQ(RocksStore(path).get_digest(), expected_digest);
 }
 
 TEST_F(StateDigestTest, ChangeWithoutALogEntryKeepsTheStoreFromOpening) {

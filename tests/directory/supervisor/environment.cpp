@@ -54,7 +54,7 @@ void Environment::apply_to_store(StoreState& store, const etcd::Entry& entry) {
   const std::uint64_t hash = hash_integers(store.hash, entry.revision, value);
   applied_hashes[hash] = {store.hash, entry.revision};
   std::uint64_t& last_hash =
-      last_hashes.try_emplace(recovery::get_history_number(store.position), hash).first->second;
+      last_hashes.try_emplace(store.position.history_number(), hash).first->second;
   if (has_prefix(hash, last_hash)) {
     last_hash = hash;
   } else if (!violation && !has_prefix(last_hash, hash)) {

@@ -6,6 +6,7 @@
 #include "directory/replica/recovery_assessment.hpp"
 #include "directory/supervisor/operator_commands.hpp"
 #include "directory/supervisor/supervisor_state.hpp"
+#include "migration/directory/generation_file.hpp"
 
 namespace cedarline::directory::simulation {
 namespace {
@@ -20,6 +21,7 @@ void remove_network_id(Disk& disk, std::uint64_t generation_number) {
   disk.generation->clear_network_id();
   disk.generation->clear_history_number();
   disk.generation->set_number(generation_number);
+  migration::convert_generation(*disk.generation);
   disk.store->written.position.clear_network_id();
   disk.store->synced.position.clear_network_id();
 }

@@ -35,9 +35,13 @@ class TraceFormatter final : public spdlog::formatter {
 
 }  // namespace
 
-Disk make_origin(const StoreState& store) {
+Disk make_origin(StoreState store) {
+  if (store.position.history_number() == 0) {
+    store.position.set_history_number(recovery::initial_history_number);
+  }
   Disk disk{.generation = recovery::Generation(), .store = StoreFiles{store, store}};
   disk.generation->set_is_origin(true);
+  disk.generation->set_history_number(recovery::initial_history_number);
   disk.generation->set_revision_base(store.position.revision());
   disk.generation->set_network_id(network_id);
   return disk;

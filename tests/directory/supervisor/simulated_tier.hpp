@@ -5,7 +5,7 @@
 namespace cedarline::directory::simulation {
 
 /// As install_origin writes it.
-Disk make_origin(const StoreState& store);
+Disk make_origin(StoreState store);
 
 /// Replicas that run the real MemberSupervisor, StoreSupervisor and LogFollower. They are
 /// initialized and stopped at first. With CEDARLINE_RECOVERY_TRACE set, their events are printed.
