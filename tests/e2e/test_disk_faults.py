@@ -12,7 +12,7 @@ from pathlib import Path
 import pytest
 
 from cluster import RECOVERY_TIMEOUT, Cluster, Replica, kill_replicas, start_replicas
-from driver import CEDARLINE, REPOSITORY, run_cedarline, run_successfully, wait_until
+from driver import REPOSITORY, run_cedarline, run_successfully, wait_until
 from mock_disk import TEST_PROGRAMS, MockDisk, cut_power
 
 ETCD_DATABASE = "log/member/snap/db"
