@@ -68,6 +68,9 @@ struct ClientOptions {
   /// Up to four numbers, such as "2.10.1". The operator can refuse the sign-ins of older versions,
   /// and sees call outcomes by version. Without one, the application counts as version 0.
   std::string application_version;
+  /// "http://[user:password@]host[:port]". All traffic then goes through this proxy's CONNECT
+  /// method, and none over UDP. The client is no supernode, and SupernodeMode::always is refused.
+  std::string proxy_url;
 };
 
 /// Every function is thread-safe. Those that return a Reply block, for at most 5 s, and report

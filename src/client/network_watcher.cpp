@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include "client/proxy_url.hpp"
+#include "runtime/http_proxy.hpp"
+
 namespace cedarline::client {
 namespace {
 
@@ -13,7 +16,8 @@ bool is_resolved(const Address& replica) { return replica.ip != 0; }
 }  // namespace
 
 NetworkWatcher::NetworkWatcher(runtime::EventLoop& loop, runtime::SocketTransport& transport,
-                               peer::Peer& peer, runtime::NodeDriver& driver)
+                               peer::Peer& peer, runtime::NodeDriver& driver,
+                               std::string_view proxy_url)
     : transport_(transport),
       peer_(peer),
       driver_(driver),
@@ -22,12 +26,24 @@ NetworkWatcher::NetworkWatcher(runtime::EventLoop& loop, runtime::SocketTranspor
       nat64_resolver_(loop, AF_INET6, [this] { schedule_update(); }),
       address_selector_(loop, transport, replica_resolver_, [this] { schedule_update(); }),
       update_timer_(loop, [this](TimePoint now) { update_peer(now); }) {
-  handle_network_config();
+  if (!proxy_url.empty()) {
+    const ProxyUrl url = parse_proxy_url(proxy_url);
+    proxy_host_ = url.address.host;
+    transport_.set_proxy(std::make_unique<runtime::HttpProxy>(url.address, url.credentials));
+    replica_resolver_.set_hosts(std::span(&proxy_host_, 1));
+    update_addresses();
+  } else {
+    handle_network_config();
+  }
   update_transport();
 }
 
 void NetworkWatcher::handle_network_config() {
-  replica_resolver_.set_hosts(peer_.get_network().replica_hosts);
+  if (transport_.get_proxy() != nullptr) {
+    schedule_update();
+  } else {
+    replica_resolver_.set_hosts(peer_.get_network().replica_hosts);
+  }
 }
 
 void NetworkWatcher::handle_silent_directory() {
@@ -47,13 +63,31 @@ void NetworkWatcher::schedule_update() {
       std::min(update_timer_.get_deadline(), runtime::read_boot_clock() + update_delay));
 }
 
-void NetworkWatcher::update_peer(TimePoint now) {
+void NetworkWatcher::update_addresses() {
+  runtime::HttpProxy* proxy = transport_.get_proxy();
+  if (!proxy_host_.empty()) {
+    proxy->set_ip(replica_resolver_.get_ip(proxy_host_));
+  }
   const std::vector<std::string>& hosts = peer_.get_network().replica_hosts;
   for (std::size_t index = 0; index < hosts.size(); ++index) {
-    if (const std::uint32_t ip = replica_resolver_.get_ip(hosts[index]); ip != 0) {
+    if (hosts[index].empty()) {
+      continue;
+    }
+    const std::uint32_t ip = proxy != nullptr ? proxy->assign_placeholder_ip(hosts[index])
+                                              : replica_resolver_.get_ip(hosts[index]);
+    if (ip != 0) {
       peer_.set_replica_ip(index, ip);
     }
   }
+}
+
+std::vector<Address> NetworkWatcher::list_first_hops() const {
+  const runtime::HttpProxy* proxy = transport_.get_proxy();
+  return proxy != nullptr ? std::vector{proxy->get_address()} : peer_.get_network().replicas;
+}
+
+void NetworkWatcher::update_peer(TimePoint now) {
+  update_addresses();
   update_transport();
   address_selector_.start_round(now, peer_.get_network(), true);
   peer_.handle_route_change(now);
@@ -64,7 +98,7 @@ void NetworkWatcher::update_transport() {
   const std::uint32_t source_ip = find_source_ip();
   transport_.handle_route_change(source_ip);
   std::vector<std::string> hosts;
-  if (source_ip == 0 && std::ranges::any_of(peer_.get_network().replicas, is_resolved)) {
+  if (source_ip == 0 && std::ranges::any_of(list_first_hops(), is_resolved)) {
     hosts.emplace_back(runtime::nat64_discovery_host);
   }
   nat64_resolver_.set_hosts(hosts);
@@ -73,7 +107,7 @@ void NetworkWatcher::update_transport() {
 }
 
 std::uint32_t NetworkWatcher::find_source_ip() const {
-  for (const Address& replica : peer_.get_network().replicas) {
+  for (const Address& replica : list_first_hops()) {
     if (const auto ip = is_resolved(replica) ? runtime::find_source_ip(replica) : 0; ip != 0) {
       return ip;
     }
@@ -82,6 +116,10 @@ std::uint32_t NetworkWatcher::find_source_ip() const {
 }
 
 std::string NetworkWatcher::describe_failure() const {
+  if (const runtime::HttpProxy* proxy = transport_.get_proxy()) {
+    return is_resolved(proxy->get_address()) ? proxy->get_failure()
+                                             : "the proxy's host name is not resolved";
+  }
   const overlay::NetworkConfig& network = peer_.get_network();
   const auto resolved = std::ranges::find_if(network.replicas, is_resolved);
   if (resolved == network.replicas.end()) {

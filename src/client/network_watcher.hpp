@@ -9,11 +9,11 @@
 namespace cedarline::client {
 
 /// Tells a peer and its transport what the machine knows of the network: changes of its routes, the
-/// addresses of the replicas' host names, and the NAT64 prefix.
+/// addresses of the replicas' host names or of the proxy, and the NAT64 prefix.
 class NetworkWatcher {
  public:
   NetworkWatcher(runtime::EventLoop& loop, runtime::SocketTransport& transport, peer::Peer& peer,
-                 runtime::NodeDriver& driver);
+                 runtime::NodeDriver& driver, std::string_view proxy_url);
 
   /// Each may be called from within the peer.
   void handle_network_config();
@@ -31,13 +31,19 @@ class NetworkWatcher {
   void handle_route_change(TimePoint now);
   void schedule_update();
   void update_peer(TimePoint now);
+  void update_addresses();
   void update_transport();
+  /// Returns the replicas, or else the proxy. The IP of an unresolved one is 0.
+  std::vector<Address> list_first_hops() const;
   std::uint32_t find_source_ip() const;
 
   runtime::SocketTransport& transport_;
   peer::Peer& peer_;
   runtime::NodeDriver& driver_;
   runtime::RouteMonitor route_monitor_;
+  /// Empty unless the proxy has a host name.
+  std::string proxy_host_;
+  /// With a proxy it resolves only that, and the proxy resolves the replicas.
   runtime::HostResolver replica_resolver_;
   /// It has a host only while there is no IPv4 route to the directory.
   runtime::HostResolver nat64_resolver_;

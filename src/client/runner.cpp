@@ -44,7 +44,8 @@ Address resolve_advertised_address(const ClientOptions& options) {
   if (options.advertised_address.empty()) {
     return {};
   }
-  if (options.supernode.mode == SupernodeMode::never || !options.allows_direct_media) {
+  if (options.supernode.mode == SupernodeMode::never || !options.allows_direct_media ||
+      !options.proxy_url.empty()) {
     throw InputError("only a peer that may be a supernode has an advertised address");
   }
   const Result<Address> address = config::resolve_address(options.advertised_address);
@@ -82,6 +83,11 @@ overlay::PeerConfig make_peer_config(const ClientOptions& options) {
   if (!options.allows_direct_media &&
       std::exchange(supernode.mode, SupernodeMode::never) == SupernodeMode::always) {
     throw InputError("a relay-only peer hides its address, so its supernode mode cannot be always");
+  }
+  if (!options.proxy_url.empty() &&
+      std::exchange(supernode.mode, SupernodeMode::never) == SupernodeMode::always) {
+    throw InputError(
+        "a peer behind a proxy is unreachable, so its supernode mode cannot be always");
   }
   return {.network = config::load_unresolved_network_file(options.network_file),
           .supernode = supernode,
@@ -123,7 +129,7 @@ Client::Runner::Runner(ClientOptions options)
       peer_(config_, {*transport_, random_, crypto::get_sodium_suite(), state_store_,
                       password_hasher_, *this}),
       driver_(network_loop_, peer_, transport_.get()),
-      network_watcher_(network_loop_, *transport_, peer_, driver_),
+      network_watcher_(network_loop_, *transport_, peer_, driver_, options_.proxy_url),
       shutdown_timer_(network_loop_, [this](TimePoint now) { advance_shutdown(now); }) {
   voice_ = create_voice(options_, {std::bind_front(&Runner::post_audio_frame, this),
                                    std::bind_front(&Runner::report_warning, this)});

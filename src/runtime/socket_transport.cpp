@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "base/constants.hpp"
+#include "runtime/http_proxy.hpp"
 #include "runtime/nat64_socket.hpp"
 #include "runtime/routes.hpp"
 #include "runtime/tcp_connections.hpp"
@@ -72,8 +73,8 @@ void SocketTransport::send(const Endpoint& destination, ByteView datagram) {
     ++counters_.dropped_send_count;
     return;
   }
-  // The kernel would deliver it to this machine.
-  if (destination.address.ip == INADDR_ANY) {
+  // The kernel would deliver the first to this machine.
+  if (destination.address.ip == INADDR_ANY || (proxy_ && destination.protocol == Protocol::udp)) {
     errno = ENETUNREACH;
     count_failed_send();
     return;
@@ -108,6 +109,8 @@ void SocketTransport::set_nat64_prefix(const std::optional<Nat64Prefix>& prefix)
   }
   nat64_prefix_ = nat64_socket_ ? std::make_unique<Nat64Prefix>(*prefix) : nullptr;
 }
+
+void SocketTransport::set_proxy(std::unique_ptr<HttpProxy> proxy) { proxy_ = std::move(proxy); }
 
 bool SocketTransport::has_route(const Address& destination) const {
   return destination.ip != INADDR_ANY &&

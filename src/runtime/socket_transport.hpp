@@ -12,6 +12,7 @@
 
 namespace cedarline::runtime {
 
+class HttpProxy;
 class Nat64Socket;
 class TcpConnections;
 class UdpSocket;
@@ -38,6 +39,10 @@ class SocketTransport final : public Transport {
 
   /// With a prefix, destinations that have no IPv4 route are reached over IPv6.
   void set_nat64_prefix(const std::optional<Nat64Prefix>& prefix);
+  /// From now on, every TCP connection is a tunnel through `proxy`, and no UDP is sent.
+  void set_proxy(std::unique_ptr<HttpProxy> proxy);
+  /// Returns null if there is none.
+  HttpProxy* get_proxy() const { return proxy_.get(); }
   bool has_route(const Address& destination) const;
   /// Stops sending from local IPs that the routes no longer select. `source_ip` is the one by which
   /// the directory, and so every other peer, now knows this machine, or 0.
@@ -83,6 +88,7 @@ class SocketTransport final : public Transport {
   /// Both are null without a prefix.
   std::unique_ptr<Nat64Prefix> nat64_prefix_;
   std::unique_ptr<Nat64Socket> nat64_socket_;
+  std::unique_ptr<HttpProxy> proxy_;
 };
 
 }  // namespace cedarline::runtime

@@ -5,6 +5,7 @@
 #include <sys/ioctl.h>
 
 #include "runtime/frame_decoder.hpp"
+#include "runtime/http_proxy.hpp"
 #include "runtime/routes.hpp"
 #include "wire/datagram.hpp"
 
@@ -24,6 +25,18 @@ constexpr int accept_batch_size_max = 32;
 /// Without a free descriptor the listener stays readable, and waiting on it would spin.
 constexpr Duration accept_retry_delay = 100ms;
 constexpr Duration drain_duration = 1s;
+/// For the connection to the proxy, its name lookup, and its own connection.
+constexpr Duration tunnel_timeout = 2 * connect_timeout;
+/// Each retransmission would otherwise ask the proxy again.
+constexpr Duration tunnel_retry_delay = 1s;
+
+/// Of a connection whose proxy has not established the tunnel.
+struct PendingTunnel {
+  std::string unsent_request;
+  ProxyResponseParser parser;
+  /// The connection then only drops datagrams until its deadline.
+  bool has_failed = false;
+};
 
 }  // namespace
 
@@ -49,6 +62,8 @@ struct TcpConnections::Connection : std::enable_shared_from_this<Connection> {
   FrameDecoder decoder;
   /// While it is not empty, a wait for writability is pending.
   Bytes send_queue;
+  /// While it is set, `send_queue` waits for the tunnel instead.
+  std::unique_ptr<PendingTunnel> tunnel;
   bool is_connecting = false;
   bool is_draining = false;
   std::list<Connection*>::iterator accepted_position;
@@ -157,27 +172,109 @@ TcpConnections::Connection* TcpConnections::dial_connection(const Address& remot
     errno = EMFILE;
     return nullptr;
   }
+  if (transport_.proxy_) {
+    return dial_tunnel(remote);
+  }
+  Descriptor socket = connect_socket(remote);
+  if (!socket.is_open()) {
+    return nullptr;
+  }
+  return &add_connection({remote, Protocol::tcp}, std::move(socket));
+}
+
+Descriptor TcpConnections::connect_socket(const Address& remote) const {
   Descriptor socket = open_socket(SOCK_STREAM);
   // The ephemeral port must not keep a restarting node from listening on the same number.
   set_socket_option(socket, SOL_SOCKET, SO_REUSEADDR);
   set_socket_option(socket, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT);
   if (!socket.is_open() || !bind_socket(socket, {transport_.options_.address.ip, 0})) {
-    return nullptr;
+    return {};
   }
   if (!start_connecting(socket, to_socket_address(remote))) {
     if (!is_route_missing() || !transport_.nat64_prefix_) {
-      return nullptr;
+      return {};
     }
     socket = open_socket(SOCK_STREAM, AF_INET6);
     if (!start_connecting(socket, transport_.nat64_prefix_->embed_address(remote))) {
-      return nullptr;
+      return {};
     }
   } else if (get_socket_address(socket) == remote) {
     // Dialling an unused local port in the ephemeral range can connect a socket to itself.
     errno = ECONNREFUSED;
+    return {};
+  }
+  return socket;
+}
+
+TcpConnections::Connection* TcpConnections::dial_tunnel(const Address& remote) {
+  HttpProxy& proxy = *transport_.proxy_;
+  const TimePoint now = read_boot_clock();
+  if (!proxy.may_connect(now)) {
+    errno = ENETUNREACH;
     return nullptr;
   }
-  return &add_connection({remote, Protocol::tcp}, std::move(socket));
+  Descriptor socket = connect_socket(proxy.get_address());
+  if (!socket.is_open()) {
+    proxy.handle_response(now, remote, std::nullopt);
+    errno = ENETUNREACH;
+    return nullptr;
+  }
+  Connection& connection = add_connection({remote, Protocol::tcp}, std::move(socket));
+  connection.tunnel = std::make_unique<PendingTunnel>(PendingTunnel{proxy.format_request(remote)});
+  connection.deadline = now + tunnel_timeout;
+  connection.watcher.cancel_waits();
+  connection.watcher.wait_until_writable([this, &connection] { write_tunnel_request(connection); });
+  return &connection;
+}
+
+void TcpConnections::write_tunnel_request(Connection& connection) {
+  std::string& request = connection.tunnel->unsent_request;
+  const ssize_t size = send(connection.socket.get(), request.data(), request.size(), MSG_NOSIGNAL);
+  if (size < 0 && errno != EAGAIN) {
+    fail_tunnel(connection);
+  } else if (request.erase(0, std::max<ssize_t>(size, 0)).empty()) {
+    connection.watcher.wait_until_readable(
+        [this, &connection] { read_tunnel_response(connection); });
+  } else {
+    connection.watcher.wait_until_writable(
+        [this, &connection] { write_tunnel_request(connection); });
+  }
+}
+
+// It peeks, so that the tunnel's first bytes stay in the socket for read_stream.
+void TcpConnections::read_tunnel_response(Connection& connection) {
+  ByteArray<read_size_max> buffer;
+  const ssize_t size = recv(connection.socket.get(), buffer.data(), buffer.size(), MSG_PEEK);
+  const bool is_closed = size == 0 || (size < 0 && errno != EAGAIN);
+  ByteView chunk = ByteView(buffer).first(std::max<ssize_t>(size, 0));
+  const ProxyResponseParser::State state = connection.tunnel->parser.parse_chunk(chunk);
+  if (size > 0) {
+    recv(connection.socket.get(), buffer.data(), size - chunk.size(), 0);
+  }
+  if (is_closed || state == ProxyResponseParser::State::failed) {
+    fail_tunnel(connection);
+  } else if (state == ProxyResponseParser::State::incomplete) {
+    connection.watcher.wait_until_readable(
+        [this, &connection] { read_tunnel_response(connection); });
+  } else {
+    transport_.proxy_->handle_response(read_boot_clock(), connection.remote.address,
+                                       connection.tunnel->parser.get_status());
+    connection.tunnel.reset();
+    connection.watcher.wait_until_readable([this, &connection] { read_stream(connection); });
+    write_stream(connection);
+  }
+}
+
+void TcpConnections::fail_tunnel(Connection& connection) {
+  const TimePoint now = read_boot_clock();
+  transport_.proxy_->handle_response(now, connection.remote.address,
+                                     connection.tunnel->parser.get_status());
+  ++transport_.counters_.dropped_send_count;
+  connection.tunnel->has_failed = true;
+  connection.watcher.cancel_waits();
+  shutdown(connection.socket.get(), SHUT_RDWR);
+  connection.deadline = now + tunnel_retry_delay;
+  connection.timer.set_deadline(connection.deadline);
 }
 
 TcpConnections::Connection& TcpConnections::add_connection(const Endpoint& remote,
@@ -212,13 +309,14 @@ void TcpConnections::send_datagram(const Endpoint& destination, ByteView datagra
     }
   }
   if (connection == nullptr || connection->send_queue.size() >= send_queue_size_max ||
+      (connection->tunnel && connection->tunnel->has_failed) ||
       wire::exceeds_call_backlog(datagram, [&] { return connection->get_unsent_size(); })) {
     ++transport_.counters_.dropped_send_count;
     return;
   }
   const bool was_idle = connection->send_queue.empty();
   append_frame(connection->send_queue, datagram);
-  if (was_idle) {
+  if (was_idle && !connection->tunnel) {
     write_stream(*connection);
   }
 }
@@ -277,10 +375,12 @@ void TcpConnections::read_stream(Connection& connection) {
 }
 
 void TcpConnections::check_deadline(Connection& connection, TimePoint now) {
-  if (now >= connection.deadline) {
-    close_connection(connection);
-  } else {
+  if (now < connection.deadline) {
     connection.timer.set_deadline(connection.deadline);
+  } else if (connection.tunnel && !connection.tunnel->has_failed) {
+    fail_tunnel(connection);
+  } else {
+    close_connection(connection);
   }
 }
 

@@ -32,7 +32,13 @@ class TcpConnections {
   bool acquire_slot(std::uint32_t remote_ip);
   /// Returns null, and sets errno, if it fails.
   Connection* dial_connection(const Address& remote);
+  Connection* dial_tunnel(const Address& remote);
+  /// Returns a socket that is not open, and sets errno, if it fails.
+  Descriptor connect_socket(const Address& remote) const;
   Connection& add_connection(const Endpoint& remote, Descriptor socket);
+  void write_tunnel_request(Connection& connection);
+  void read_tunnel_response(Connection& connection);
+  void fail_tunnel(Connection& connection);
   void read_stream(Connection& connection);
   void write_stream(Connection& connection);
   void check_deadline(Connection& connection, TimePoint now);

@@ -87,6 +87,10 @@ void add_peer_command(CLI::App& app) {
   command.add_option("--advertise", options.advertised_address,
                      "host:port at which clients reach this supernode [as the replicas see it]");
   command
+      .add_option("--proxy", options.proxy_url,
+                  "http://[user:password@]host[:port] of an HTTP CONNECT proxy for all traffic")
+      ->envname("CEDARLINE_PROXY");
+  command
       .add_option("--supernode", arguments->supernode_mode,
                   "Whether this machine serves as a supernode")
       ->check(CLI::IsMember(get_supernode_modes()))

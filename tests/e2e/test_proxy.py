@@ -1,0 +1,31 @@
+"""`cedarline peer --proxy`."""
+
+import json
+import sys
+from pathlib import Path
+
+import pytest
+
+from driver import run_cedarline
+from namespaces import run_in_namespaces
+
+
+def test_client_behind_a_proxy_calls_and_is_called(tmp_path: Path,
+                                                   capfd: pytest.CaptureFixture[str]) -> None:
+    program = Path(__file__).with_name("proxy_network.py")
+    durations = json.loads(run_in_namespaces(sys.executable, program, tmp_path))
+    assert "secret" not in capfd.readouterr().err
+    assert not any(b"proxy-secret" in path.read_bytes() for path in (tmp_path / "ann").iterdir())
+    assert max(durations["outgoing_call"], durations["incoming_call"]) < 5
+    print(durations)
+
+
+def test_bad_url_is_refused_without_its_password(tmp_path: Path,
+                                                 monkeypatch: pytest.MonkeyPatch) -> None:
+    run_cedarline("init", "--dir", tmp_path / "network", "--replica", "127.0.0.1:1",
+                  "--password-memory-kib", 8).check_returncode()
+    monkeypatch.setenv("CEDARLINE_PROXY", "https://ann:secret@127.0.0.1")
+    result = run_cedarline("peer", "--network", tmp_path / "network/network.toml",
+                           "--state-dir", tmp_path / "state")
+    assert result.returncode == 2 and "must be http" in result.stderr
+    assert "secret" not in result.stdout + result.stderr
