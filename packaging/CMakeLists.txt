@@ -60,9 +60,14 @@ set(CPACK_DEBIAN_LIBRARY_PACKAGE_SECTION libs)
 set(CPACK_COMPONENT_LIBRARY_DESCRIPTION "The client library.")
 set(CPACK_DEBIAN_PACKAGE_GENERATE_SHLIBS ON)
 
+get_target_property(c_library_abi_version cedarline_c_shared SOVERSION)
+set(CPACK_DEBIAN_C_LIBRARY_PACKAGE_NAME libcedarline-c${c_library_abi_version})
+set(CPACK_DEBIAN_C_LIBRARY_PACKAGE_SECTION libs)
+set(CPACK_COMPONENT_C_LIBRARY_DESCRIPTION "The client library's C interface.")
+
 set(CPACK_DEBIAN_DEVELOPMENT_PACKAGE_NAME libcedarline-dev)
 set(CPACK_DEBIAN_DEVELOPMENT_PACKAGE_SECTION libdevel)
 set(CPACK_COMPONENT_DEVELOPMENT_DESCRIPTION "The client library's headers and build files.")
-set(CPACK_COMPONENT_DEVELOPMENT_DEPENDS library)
+set(CPACK_COMPONENT_DEVELOPMENT_DEPENDS library c_library)
 
 include(CPack)

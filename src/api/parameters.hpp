@@ -12,6 +12,7 @@ struct Parameter {
     word,
     text,        ///< In the console, the rest of the line.
     number,      ///< A JSON number.
+    boolean,     ///< A JSON boolean; in the console also `on` or `off`.
     secret,      ///< The console prompts for it, and no message quotes it.
     new_secret,  ///< A terminal prompts for it twice.
   };
@@ -21,6 +22,12 @@ struct Parameter {
   /// Sets a field of `command` from the argument's text form.
   Result<> (*set_argument)(Command& command, const std::string& text) = nullptr;
 
+  std::string_view get_json_type() const {
+    if (type == Type::boolean) {
+      return "boolean";
+    }
+    return type == Type::number ? "number" : "string";
+  }
   bool is_secret() const { return type == Type::secret || type == Type::new_secret; }
 };
 

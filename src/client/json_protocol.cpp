@@ -67,10 +67,6 @@ tl::unexpected<Error> make_argument_error(std::string message) {
   return make_error(ErrorCode::invalid_argument, std::move(message));
 }
 
-std::string_view get_json_type(api::Parameter::Type type) {
-  return type == api::Parameter::Type::number ? "number" : "string";
-}
-
 /// Removes the member `name` from `request` and returns its text.
 Result<std::string> take_member(InputJson& request, const std::string& name,
                                 std::string_view type = "string") {
@@ -98,7 +94,7 @@ Result<Command> parse_arguments(const api::CommandDescription& description, Inpu
   }
   for (const api::Parameter* parameter : parameters) {
     const Result<> result =
-        take_member(request, std::string(parameter->name), get_json_type(parameter->type))
+        take_member(request, std::string(parameter->name), parameter->get_json_type())
             .and_then(
                 [&](const std::string& text) { return parameter->set_argument(command, text); });
     if (!result) {
@@ -131,14 +127,15 @@ std::optional<CallId> find_dialled_call_id(const InputJson& request) {
   return CallId{call_id.is_number_unsigned() ? call_id.get<std::uint64_t>() : 0};
 }
 
-Result<Command> parse_line(std::string_view line, bool has_id, std::optional<CallId>& call_id) {
+Result<Command> parse_line(std::string_view line, IdRule id_rule, bool has_id,
+                           std::optional<CallId>& call_id) {
   if (line.size() > line_size_max) {
     return make_error(ErrorCode::limit_exceeded,
                       fmt::format("the line exceeds the limit of {} bytes", line_size_max));
   }
   return config::parse_json_object(line).and_then([&](InputJson request) -> Result<Command> {
     call_id = find_dialled_call_id(request);
-    if (!has_id) {
+    if (!has_id && (id_rule == IdRule::required || request.contains("id"))) {
       return make_argument_error("the request needs an \"id\" that is a number or a string");
     }
     request.erase("id");
@@ -157,12 +154,26 @@ std::string format_reply_line(const std::string& id, bool is_ok, const OutputJso
 
 }  // namespace
 
-JsonRequest parse_json_request(std::string_view line) {
+JsonRequest parse_json_request(std::string_view line, IdRule id_rule) {
   IdScanner scanner;
   InputJson::sax_parse(line, &scanner);
   JsonRequest request{.id = scanner.id.value_or("null")};
-  request.command = parse_line(line, scanner.id.has_value(), request.call_id);
+  request.command = parse_line(line, id_rule, scanner.id.has_value(), request.call_id);
+  // The line may not be JSON.
+  request.is_malformed_sign_in = !request.command && line.find(R"("sign_in")") != line.npos;
   return request;
+}
+
+std::optional<Command> JsonRequest::take_command() {
+  if (command) {
+    return std::exchange(*command, {.kind = command->kind});
+  }
+  return is_malformed_sign_in ? std::optional(api::make_invalid_sign_in()) : std::nullopt;
+}
+
+std::string JsonRequest::format_reply(const Reply& reply) const {
+  return command ? format_json_reply(id, command->kind, reply)
+                 : format_json_error(id, command.error(), call_id);
 }
 
 std::string format_json_error(const std::string& id, const Error& error,

@@ -1,4 +1,4 @@
-// The lines of `cedarline peer --json`, without their line ends.
+// The lines of `cedarline peer --json` and of the C interface, without their line ends.
 #pragma once
 
 #include <string>
@@ -15,9 +15,17 @@ struct JsonRequest {
   Result<Command> command;
   /// Of a `call`, even a malformed one. It is 0 if the request has no valid one.
   std::optional<CallId> call_id;
+  bool is_malformed_sign_in = false;
+
+  /// Returns what the client must run, which for a malformed request may be nothing.
+  std::optional<Command> take_command();
+  /// A malformed request gets its own error, whatever `reply` is.
+  std::string format_reply(const Reply& reply) const;
 };
 
-JsonRequest parse_json_request(std::string_view line);
+enum class IdRule : std::uint8_t { required, optional };
+
+JsonRequest parse_json_request(std::string_view line, IdRule id_rule = IdRule::required);
 
 std::string format_json_error(const std::string& id, const Error& error,
                               std::optional<CallId> call_id = std::nullopt);

@@ -4,7 +4,6 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include "api/command_table.hpp"
 #include "client/json_protocol.hpp"
 #include "console/consoles.hpp"
 #include "console/output.hpp"
@@ -60,26 +59,19 @@ void run_json_console(ClientOptions options, LineReader& input) {
       continue;
     }
     client::JsonRequest request = client::parse_json_request(*line);
-    std::optional<Error> syntax_error;
-    if (!request.command) {
-      syntax_error = request.command.error();
-      // The line may not be JSON.
-      if (line->find(R"("sign_in")") == std::string::npos) {
-        print_line(client::format_json_error(request.id, *syntax_error, request.call_id));
-        continue;
-      }
-      request.command = api::make_invalid_sign_in();
+    std::optional<Command> command = request.take_command();
+    if (!command) {
+      print_line(request.format_reply({}));
+      continue;
     }
-    const CommandKind kind = request.command->kind;
-    request.command->is_pipelined = sign_ins.add_command(kind);
+    const CommandKind kind = command->kind;
+    command->is_pipelined = sign_ins.add_command(kind);
     TEMP_FAILURE_RETRY(sem_wait(&free_slots));
-    client.submit_command(std::move(*request.command),
-                          [&, id = request.id, kind, syntax_error](const Reply& reply) {
-                            sign_ins.handle_reply(kind);
-                            print_line(syntax_error ? client::format_json_error(id, *syntax_error)
-                                                    : client::format_json_reply(id, kind, reply));
-                            sem_post(&free_slots);
-                          });
+    client.submit_command(std::move(*command), [&, request, kind](const Reply& reply) {
+      sign_ins.handle_reply(kind);
+      print_line(request.format_reply(reply));
+      sem_post(&free_slots);
+    });
   }
 }
 
