@@ -11,6 +11,7 @@ namespace cedarline::cli {
 using runtime::client_program;
 using runtime::directory_program;
 using runtime::harness_program;
+using runtime::sip_gateway_program;
 
 struct CommandEntry {
   std::string_view name;
@@ -22,6 +23,7 @@ inline constexpr auto command_table = std::to_array<CommandEntry>({
     {"peer", client_program, "Run one client, which may become a supernode"},
     {"status", client_program, "Show the replicas, the supernode pool and admission"},
     {"probe", client_program, "Place real calls continuously, and export their metrics"},
+    {"sip-gateway", sip_gateway_program, "Connect SIP phones and trunks to a network"},
     {"up", directory_program, "Run a network on this machine until it is interrupted"},
     {"init", directory_program, "Create the keys and files of a new directory"},
     {"import", directory_program, "Load accounts before the first start"},

@@ -6,8 +6,9 @@
 namespace cedarline::runtime {
 
 inline constexpr std::string_view client_program = "cedarline";
-/// The next two are also the names of their packages.
+/// The next three are also the names of their packages.
 inline constexpr std::string_view directory_program = "cedarline-directory";
 inline constexpr std::string_view harness_program = "cedarline-harness";
+inline constexpr std::string_view sip_gateway_program = "cedarline-sip-gateway";
 
 }  // namespace cedarline::runtime

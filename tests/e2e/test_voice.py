@@ -38,7 +38,8 @@ def detect_tones(path: Path) -> list[int | None]:
     tones = []
     with wave.open(str(path)) as recording:
         sample_rate = recording.getframerate()
-        while frame := array.array("h", recording.readframes(round(FRAME_SECONDS * sample_rate))):
+        while data := recording.readframes(round(FRAME_SECONDS * sample_rate)):
+            frame = array.array("h", data)[::recording.getnchannels()]
             magnitude, frequency = max(
                 (abs(sum(cmath.rect(sample, 2 * math.pi * frequency * index / sample_rate)
                          for index, sample in enumerate(frame))), frequency)

@@ -1,0 +1,1 @@
+cedarline_add_program(cedarline-sip-gateway cedarline_sip)

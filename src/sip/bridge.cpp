@@ -1,0 +1,205 @@
+#include "sip/bridge.hpp"
+
+#include <fmt/format.h>
+
+#include "crypto/secure_random.hpp"
+#include "peer/call/call_id.hpp"
+
+namespace cedarline::sip {
+namespace {
+
+int to_sip_status(const Error& error) {
+  const bool is_network_failure = error.cause && error.cause != CallFailureCause::callee_offline &&
+                                  error.cause != CallFailureCause::timeout;
+  switch (error.code) {
+    case ErrorCode::unknown_user:
+    case ErrorCode::invalid_argument:
+      return 404;
+    case ErrorCode::busy:
+    case ErrorCode::limit_exceeded:
+      return 486;
+    case ErrorCode::unreachable:
+    case ErrorCode::blocked:
+      return is_network_failure ? 503 : 480;
+    case ErrorCode::superseded:
+      return 403;
+    default:
+      return 503;
+  }
+}
+
+int to_sip_status(CallEndReason reason) {
+  switch (reason) {
+    case CallEndReason::rejected:
+    case CallEndReason::remote_hung_up:
+      return 603;
+    default:
+      return 480;
+  }
+}
+
+Address get_advertised_address(const GatewayConfig& config) {
+  return {config.advertised_ip, config.listen_address.port};
+}
+
+SdpNegotiator create_negotiator(const GatewayConfig& config, const MediaStream& stream) {
+  crypto::SecureRandom random;
+  return {{config.advertised_ip, stream.get_port()},
+          config.codecs,
+          static_cast<std::uint32_t>(random.draw_below(INT32_MAX))};
+}
+
+}  // namespace
+
+Bridge::Bridge(const Context& context, std::shared_ptr<MediaStream> stream)
+    : context_(context),
+      stream_(std::move(stream)),
+      dialog_({context.stack, context.user_agent, context.remote_address,
+               get_advertised_address(context.config), *this},
+              create_negotiator(context.config, *stream_)) {
+  context.session.set_media_stream(stream_);
+}
+
+void Bridge::call_cedarline_user(Message invite, std::string callee) {
+  remote_user_ = std::move(callee);
+  const TimePoint now = runtime::read_boot_clock();
+  sign_in_deadline_ = now + sign_in_timeout;
+  dialog_.receive_invite(std::move(invite));
+  handle_tick(now);
+}
+
+void Bridge::call_user_agent(const Event& ring, const std::string& request_uri) {
+  stage_ = Stage::ringing_user_agent;
+  remote_user_ = ring.user;
+  call_id_ = ring.call_id;
+  const std::string host = to_string(get_advertised_address(context_.config));
+  const UserAgentConfig& user_agent = context_.user_agent;
+  dialog_.send_invite(
+      fmt::format("<sip:{}@{}>", ring.user, host),
+      fmt::format("<sip:{}@{}>", context_.line.number,
+                  user_agent.trunk_address ? to_string(*user_agent.trunk_address) : host),
+      request_uri);
+}
+
+void Bridge::handle_tick(TimePoint now) {
+  dialog_.handle_tick(now);
+  if (stage_ == Stage::awaiting_session) {
+    const Session::State state = context_.session.get_state();
+    if (state == Session::State::refused) {
+      end_call(403, "Account Sign-In Refused");
+    } else if (state == Session::State::callable || now >= sign_in_deadline_) {
+      // A session that the directory has not confirmed may still be able to call.
+      dial_user();
+    }
+  } else if (stage_ == Stage::connected &&
+             now >= last_probe_time_ + context_.config.media_timeout) {
+    // A phone may be silent because of a hold or a mute, so silence alone ends no call.
+    last_probe_time_ = stream_->get_last_packet_time();
+    if (now >= last_probe_time_ + context_.config.media_timeout) {
+      last_probe_time_ = now;
+      dialog_.send_probe();
+    }
+  }
+}
+
+std::function<void(const Reply&)> Bridge::bind_reply_handler(
+    void (Bridge::*handler)(const Reply&)) {
+  // A client's thread holds the result, and must never be the one that destroys the dialog.
+  return [weak_self = weak_from_this(), handler](const Reply& reply) {
+    if (const auto self = weak_self.lock(); self && self->is_active()) {
+      std::invoke(handler, *self, reply);
+    }
+  };
+}
+
+void Bridge::dial_user() {
+  stage_ = Stage::dialling;
+  crypto::SecureRandom random;
+  call_id_ = peer::draw_call_id(random);
+  context_.session.submit_command(
+      {.kind = CommandKind::call, .user = remote_user_, .call_id = call_id_},
+      bind_reply_handler(&Bridge::handle_dial_reply));
+}
+
+void Bridge::handle_dial_reply(const Reply& reply) {
+  if (reply.error) {
+    dialog_.end_call(to_sip_status(*reply.error));
+    release_line(to_string(reply.error->code));
+  } else {
+    stage_ = Stage::ringing_user;
+    call_id_ = reply.call_id;
+    dialog_.report_ringing();
+    for (const Event& event : std::exchange(early_events_, {})) {
+      handle_event(event);
+    }
+  }
+}
+
+void Bridge::handle_event(const Event& event) {
+  if (stage_ == Stage::dialling) {
+    early_events_.push_back(event);
+  } else if (!is_active() || event.call_id != call_id_) {
+    return;
+  } else if (event.kind == EventKind::call_connected) {
+    stage_ = Stage::connected;
+    last_probe_time_ = runtime::read_boot_clock();
+    stream_->set_call(call_id_);
+    dialog_.accept_call();
+    forward_hold();
+  } else if (event.kind == EventKind::call_ended) {
+    dialog_.end_call(to_sip_status(event.reason));
+    release_line(to_string(event.reason));
+  }
+}
+
+void Bridge::end_call(int status, const std::string& reason) {
+  if (!is_active()) {
+    return;
+  }
+  dialog_.end_call(status, reason);
+  if (stage_ != Stage::awaiting_session) {
+    context_.session.submit_command({.kind = CommandKind::hang_up, .call_id = call_id_});
+  }
+  release_line(reason);
+}
+
+void Bridge::handle_media(const MediaSettings& settings, bool is_held) {
+  stream_->apply_settings(settings);
+  is_held_by_user_agent_ = is_held;
+  forward_hold();
+}
+
+void Bridge::forward_hold() {}
+
+void Bridge::handle_answer() {
+  stage_ = Stage::answering;
+  stream_->set_call(call_id_);
+  context_.session.submit_command({.kind = CommandKind::answer, .call_id = call_id_},
+                                  bind_reply_handler(&Bridge::handle_answer_reply));
+}
+
+void Bridge::handle_answer_reply(const Reply& reply) {
+  if (reply.error) {
+    end_call(480, std::string(to_string(reply.error->code)));
+  }
+}
+
+void Bridge::handle_end(int status) {
+  const std::string cause = status == 0 ? "BYE" : fmt::format("SIP status {}", status);
+  if (stage_ == Stage::ringing_user_agent) {
+    context_.session.submit_command({.kind = CommandKind::reject, .call_id = call_id_});
+    release_line(cause);
+  } else {
+    end_call(status, cause);
+  }
+}
+
+void Bridge::release_line(std::string_view cause) {
+  stage_ = Stage::ended;
+  stream_.reset();
+  log_message(context_.line.account.user,
+              fmt::format("call {} with {} has ended: {}", static_cast<std::uint64_t>(call_id_),
+                          remote_user_, cause));
+}
+
+}  // namespace cedarline::sip

@@ -1,0 +1,77 @@
+#pragma once
+
+#include "sip/dialog.hpp"
+#include "sip/session.hpp"
+
+namespace cedarline::sip {
+
+/// Joins one SIP dialog to one Cedarline call, and maps the signals of each to the other.
+class Bridge final : public std::enable_shared_from_this<Bridge>, private Dialog::Observer {
+ public:
+  /// How long a call from SIP waits for its account's sign-in.
+  static constexpr Duration sign_in_timeout = 5s;
+
+  struct Context {
+    const GatewayConfig& config;
+    const UserAgentConfig& user_agent;
+    const LineConfig& line;
+    SipStack& stack;
+    Session& session;
+    /// Of the phone or trunk.
+    Address remote_address;
+  };
+
+  Bridge(const Context& context, std::shared_ptr<MediaStream> stream);
+
+  /// One of these two starts the bridge.
+  void call_cedarline_user(Message invite, std::string callee);
+  void call_user_agent(const Event& ring, const std::string& request_uri);
+
+  void handle_event(const Event& event);
+  /// Call it often, and after each change of the session's state.
+  void handle_tick(TimePoint now);
+  /// Ends both sides. An unanswered call from SIP is refused with `status`.
+  void end_call(int status, const std::string& reason);
+
+  /// Whether it occupies its line.
+  bool is_active() const { return stage_ != Stage::ended; }
+  bool is_closed() const { return !is_active() && dialog_.is_closed(); }
+
+ private:
+  enum class Stage : std::uint8_t {
+    awaiting_session,  ///< This and the next two are stages of a call from SIP.
+    dialling,
+    ringing_user,
+    ringing_user_agent,
+    answering,
+    connected,
+    ended,
+  };
+
+  void handle_media(const MediaSettings& settings, bool is_held) override;
+  void handle_answer() override;
+  void handle_end(int status) override;
+
+  /// The result does nothing once the call has ended.
+  std::function<void(const Reply&)> bind_reply_handler(void (Bridge::*handler)(const Reply&));
+  void dial_user();
+  void handle_dial_reply(const Reply& reply);
+  void handle_answer_reply(const Reply& reply);
+  void forward_hold();
+  void release_line(std::string_view cause);
+
+  const Context context_;
+  std::shared_ptr<MediaStream> stream_;
+  Dialog dialog_;
+  std::string remote_user_;
+  CallId call_id_{};
+  /// Crossed dials change the call's id, so events wait for the reply that names it.
+  std::vector<Event> early_events_;
+  TimePoint sign_in_deadline_;
+  TimePoint last_probe_time_;
+  Stage stage_ = Stage::awaiting_session;
+  bool is_held_by_user_agent_ = false;
+  bool has_forwarded_hold_ = false;
+};
+
+}  // namespace cedarline::sip

@@ -1,0 +1,111 @@
+#pragma once
+
+#include "sip/sdp.hpp"
+#include "sip/sip_stack.hpp"
+
+namespace cedarline::sip {
+
+/// The SIP side of one call: the INVITE dialog, with its offers and answers. Every request goes to
+/// `remote_address`, whatever Contact and Record-Route say, so the other end cannot aim the gateway
+/// at a third host, and a phone behind a NAT is reached.
+///
+///   incoming --accept_call--> established --end_call--> closing --> closed
+///   outgoing ------2xx------>      `---------BYE---------------------^
+class Dialog {
+ public:
+  /// No function is called after end_call or handle_end. Each may call the dialog.
+  class Observer {
+   public:
+    virtual ~Observer() = default;
+    /// After each offer and answer. `is_held` means that the other end has put the call on hold.
+    virtual void handle_media(const MediaSettings& settings, bool is_held) = 0;
+    /// The other end has answered an outgoing call.
+    virtual void handle_answer() = 0;
+    /// `status` is the response that has failed the call, or 0 after a BYE or CANCEL.
+    virtual void handle_end(int status) = 0;
+  };
+
+  struct Context {
+    SipStack& stack;
+    const UserAgentConfig& user_agent;
+    Address remote_address;
+    /// The gateway's, as the other end reaches it.
+    Address local_address;
+    Observer& observer;
+  };
+
+  /// A dialog that sends more is ended, because each request is remembered for 32 s.
+  static constexpr Rate request_rate{.units_per_second = 10, .burst_units = 50};
+
+  Dialog(const Context& context, SdpNegotiator negotiator);
+  Dialog(const Dialog&) = delete;
+  Dialog& operator=(const Dialog&) = delete;
+
+  /// One of these two starts the dialog. The arguments of the second are header values.
+  void receive_invite(Message request);
+  void send_invite(const std::string& from, const std::string& to, const std::string& request_uri);
+
+  void report_ringing();
+  void accept_call();
+  /// Sends CANCEL or BYE, or refuses an unanswered incoming call with `status`.
+  void end_call(int status, const std::string& reason = "");
+  void set_hold(bool is_holding);
+  /// Ends the call unless the other end confirms that it still has the dialog.
+  void send_probe();
+  void handle_tick(TimePoint now);
+
+  bool is_closed() const { return state_ == State::closed; }
+
+ private:
+  enum class State : std::uint8_t { incoming, outgoing, established, closing, closed };
+
+  bool create_leg(const tagi_t* tags);
+  int handle_request(nta_incoming_t* transaction, const sip_t& request);
+  int handle_reinvite(nta_incoming_t* transaction, const sip_t& request);
+  /// Returns false if the offer in `request` is unacceptable.
+  bool prepare_description(const sip_t& request);
+  void watch_invite(ServerTransaction transaction);
+  void send_acceptance();
+  /// `request` is null if no ACK has come in time.
+  void handle_ack_or_cancel(const sip_t* request);
+
+  void send_request(sip_method_t method, const sip_t* challenge = nullptr);
+  void handle_response(const sip_t* response);
+  void handle_invite_success(nta_outgoing_t* transaction, const sip_t& response);
+  /// Sends the BYE or re-INVITE that is due, unless another transaction has to finish first.
+  void send_due_request();
+
+  bool is_active() const { return state_ < State::closing; }
+  void report_media();
+  /// Ends the call from this side, and tells the observer.
+  void fail_call(int status);
+  /// The dialog needs no further request.
+  void close_dialog(int status);
+
+  const Context context_;
+  const std::string contact_;
+  const std::string route_;
+  SdpNegotiator negotiator_;
+  std::unique_ptr<nta_leg_t, Deleter<nta_leg_destroy>> leg_;
+  /// From the other end's INVITE until its ACK.
+  ServerTransaction received_invite_;
+  /// The only request of the gateway that awaits its response.
+  ClientTransaction sent_request_;
+  /// Of the first INVITE; later requests go to the other end's Contact.
+  std::string request_uri_;
+  /// The SDP of the INVITE in progress, or of its acceptance.
+  std::string description_;
+  RateLimiter request_limiter_;
+  TimePoint reinvite_time_;
+  TimePoint closing_deadline_;
+  State state_ = State::incoming;
+  /// A 2xx response to the first INVITE has been sent or received.
+  bool is_confirmed_ = false;
+  bool expects_answer_in_ack_ = false;
+  bool has_sent_credentials_ = false;
+  bool should_hold_ = false;
+  bool is_holding_ = false;
+  bool has_offered_hold_ = false;
+};
+
+}  // namespace cedarline::sip

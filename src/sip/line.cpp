@@ -1,0 +1,174 @@
+#include "sip/line.hpp"
+
+#include <sofia-sip/sip_header.h>
+#include <sofia-sip/sip_status.h>
+
+#include <fmt/format.h>
+
+namespace cedarline::sip {
+namespace {
+
+constexpr Duration session_linger_time = 2s;
+constexpr const char* superseded_phrase = "Account Signed In Elsewhere";
+
+std::chrono::seconds get_requested_lifetime(const sip_t& request) {
+  const sip_time_t max = Line::registration_lifetime_max.count();
+  return std::chrono::seconds(std::min(
+      max, sip_contact_expires(request.sip_contact, request.sip_expires, nullptr, max, sip_now())));
+}
+
+}  // namespace
+
+Line::Line(const Resources& resources, const UserAgentConfig& user_agent, const LineConfig& config)
+    : resources_(resources),
+      user_agent_(user_agent),
+      config_(config),
+      session_(resources.config, config.account, resources.stack, resources.sign_in_slots,
+               {.handle_state_change = [this] { handle_tick(runtime::read_boot_clock()); },
+                .handle_event = [this](const Event& event) { handle_event(event); }}) {}
+
+void Line::handle_register(Message request) {
+  const TimePoint now = runtime::read_boot_clock();
+  const sip_t& fields = *sip_object(request.get());
+  if (const sip_contact_t* contact = fields.sip_contact) {
+    url_t url = *contact->m_url;
+    url.url_headers = nullptr;
+    const Registration registration{url_as_string(msg_home(request.get()), &url),
+                                    get_source_address(request.get()),
+                                    now + get_requested_lifetime(fields)};
+    const bool is_removal = registration.expiry_time == now;
+    if (url.url_type != url_sip && !(is_removal && url.url_type == url_any)) {
+      resources_.stack.reply_statelessly(std::move(request), 400);
+      return;
+    }
+    if (!is_removal) {
+      registration_ = registration;
+    } else if (registration_ &&
+               (url.url_type == url_any || registration_->contact == registration.contact)) {
+      registration_.reset();
+    }
+  }
+  if (!pending_register_) {
+    register_deadline_ = now + Bridge::sign_in_timeout;
+  }
+  pending_register_ = resources_.stack.create_transaction(std::move(request), nullptr);
+  handle_tick(now);
+}
+
+void Line::complete_registration(TimePoint now) {
+  const Session::State state = session_.get_state();
+  if (!pending_register_ ||
+      (registration_ && state == Session::State::starting && now < register_deadline_)) {
+    return;
+  }
+  const ServerTransaction transaction = std::move(pending_register_);
+  if (!registration_) {
+    nta_incoming_treply(transaction.get(), SIP_200_OK, TAG_END());
+  } else if (state == Session::State::refused || state == Session::State::superseded) {
+    nta_incoming_treply(
+        transaction.get(), 403,
+        state == Session::State::refused ? "Account Sign-In Refused" : superseded_phrase,
+        TAG_END());
+  } else {
+    const std::string contact = fmt::format(
+        "<{}>;expires={}", registration_->contact,
+        std::chrono::ceil<std::chrono::seconds>(registration_->expiry_time - now).count());
+    nta_incoming_treply(transaction.get(), SIP_200_OK, SIPTAG_CONTACT_STR(contact.c_str()),
+                        TAG_END());
+  }
+}
+
+void Line::handle_invite(Message request, const std::string& callee) {
+  const auto refuse_call = [&](int status, const char* phrase) {
+    nta_incoming_treply(resources_.stack.create_transaction(std::move(request), nullptr).get(),
+                        status, phrase, TAG_END());
+  };
+  if (session_.get_state() == Session::State::superseded) {
+    // Unlike a registration, which phones repeat by themselves, this is the user's own decision.
+    if (callee == config_.account.user && !user_agent_.trunk_address) {
+      session_.clear_takeover();
+      refuse_call(480, "Signing In Again");
+    } else {
+      refuse_call(403, superseded_phrase);
+    }
+  } else if (has_call()) {
+    refuse_call(SIP_486_BUSY_HERE);
+  } else if (Bridge* bridge = open_bridge(get_source_address(request.get()))) {
+    session_.set_active(true);
+    bridge->call_cedarline_user(std::move(request), callee);
+  } else {
+    refuse_call(503, "Gateway Call Limit Reached");
+  }
+}
+
+void Line::handle_tick(TimePoint now) {
+  complete_registration(now);
+  if (registration_ && now >= registration_->expiry_time) {
+    registration_.reset();
+  }
+  if (has_call() && session_.get_state() == Session::State::superseded) {
+    bridges_.back()->end_call(403, superseded_phrase);
+  }
+  for (const auto& bridge : bridges_) {
+    bridge->handle_tick(now);
+  }
+  std::erase_if(bridges_, [](const auto& bridge) { return bridge->is_closed(); });
+  if (user_agent_.trunk_address || registration_ || has_call()) {
+    idle_deadline_ = now + session_linger_time;
+  }
+  session_.set_active(now < idle_deadline_ && !is_shutting_down_);
+}
+
+void Line::shut_down() {
+  is_shutting_down_ = true;
+  if (has_call()) {
+    bridges_.back()->end_call(503, "Gateway Shutting Down");
+  }
+  session_.set_active(false);
+}
+
+void Line::handle_event(const Event& event) {
+  if (event.kind == EventKind::ringing) {
+    handle_ring(event);
+  } else if (has_call()) {
+    bridges_.back()->handle_event(event);
+  } else if (event.kind == EventKind::call_connected) {
+    // A dial that the phone has cancelled had crossed another, whose id it has taken.
+    session_.submit_command({.kind = CommandKind::hang_up, .call_id = event.call_id});
+  }
+}
+
+void Line::handle_ring(const Event& ring) {
+  const std::optional<Address>& trunk_address = user_agent_.trunk_address;
+  const bool has_target = trunk_address ? !config_.number.empty() : registration_.has_value();
+  Bridge* const bridge = has_target && !has_call()
+                             ? open_bridge(trunk_address ? *trunk_address : registration_->source)
+                             : nullptr;
+  if (bridge == nullptr) {
+    session_.submit_command({.kind = CommandKind::reject, .call_id = ring.call_id});
+  } else if (trunk_address) {
+    bridge->call_user_agent(ring,
+                            fmt::format("sip:{}@{}", config_.number, to_string(*trunk_address)));
+  } else {
+    bridge->call_user_agent(ring, registration_->contact);
+  }
+}
+
+Bridge* Line::open_bridge(const Address& remote_address) {
+  auto stream = resources_.has_capacity() ? resources_.media_pool.open_stream(std::bind_front(
+                                                &Session::send_audio_frame, &session_))
+                                          : nullptr;
+  if (!stream) {
+    log_message(config_.account.user,
+                "refused a call: calls_max is reached, or no RTP port is free");
+    return nullptr;
+  }
+  if (bridges_.size() > closing_bridge_count_max) {
+    bridges_.erase(bridges_.begin());
+  }
+  const Bridge::Context context{resources_.config, user_agent_, config_,
+                                resources_.stack,  session_,    remote_address};
+  return bridges_.emplace_back(std::make_shared<Bridge>(context, std::move(stream))).get();
+}
+
+}  // namespace cedarline::sip

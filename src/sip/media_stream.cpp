@@ -1,0 +1,175 @@
+#include "sip/media_stream.hpp"
+
+#include <sched.h>
+
+#include "crypto/secure_random.hpp"
+#include "runtime/sockets.hpp"
+
+namespace cedarline::sip {
+namespace {
+
+constexpr std::size_t rtp_datagram_size_max = 1500;
+constexpr int packets_per_interval_max = 16;
+/// After a longer stall of the thread, the missed packets are not sent in a burst.
+constexpr Duration interval_backlog_max = 200ms;
+
+int count_usable_cores() {
+  cpu_set_t cores;
+  return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : 1;
+}
+
+}  // namespace
+
+MediaStream::MediaStream(runtime::EventLoop& loop, runtime::Descriptor socket,
+                         FrameSender send_frame)
+    : socket_(std::move(socket)),
+      is_on_loopback_(runtime::get_socket_address(socket_).ip >> IN_CLASSA_NSHIFT ==
+                      IN_LOOPBACKNET),
+      send_frame_(std::move(send_frame)),
+      timer_(loop, [this](TimePoint now) { process_interval(now); }),
+      next_interval_time_(runtime::read_boot_clock()) {
+  crypto::SecureRandom random;
+  next_header_ = {.has_marker = true,
+                  .sequence = static_cast<std::uint16_t>(random()),
+                  .timestamp = static_cast<std::uint32_t>(random()),
+                  .source_id = static_cast<std::uint32_t>(random())};
+}
+
+std::uint16_t MediaStream::get_port() const { return runtime::get_socket_address(socket_).port; }
+
+void MediaStream::apply_settings(const MediaSettings& settings) {
+  const std::lock_guard lock(mutex_);
+  if (!settings_ || settings_->remote_address != settings.remote_address) {
+    latched_port_.reset();
+    // With port 0, Linux then queues only that host's datagrams, so no other can fill the buffer.
+    if (!is_on_loopback_) {
+      runtime::start_connecting(socket_,
+                                runtime::to_socket_address({settings.remote_address.ip, 0}));
+    }
+  }
+  const PayloadFormat format{settings.codec, settings.received_payload_type};
+  if (!inbound_ || inbound_->get_format() != format) {
+    inbound_.emplace(format).set_frame_size_max(frame_size_max_);
+    outbound_.emplace(settings.codec);
+  }
+  settings_ = settings;
+}
+
+void MediaStream::set_call(std::optional<CallId> call_id) {
+  const std::lock_guard lock(mutex_);
+  call_id_ = call_id;
+}
+
+TimePoint MediaStream::get_last_packet_time() {
+  const std::lock_guard lock(mutex_);
+  return last_packet_time_;
+}
+
+void MediaStream::receive_frame(CallId call_id, std::uint32_t sequence, ByteView frame) {
+  const std::lock_guard lock(mutex_);
+  if (call_id_ == call_id) {
+    jitter_buffer_.insert_frame(sequence, to_bytes(frame));
+  }
+}
+
+void MediaStream::set_frame_size_max(std::size_t size) {
+  const std::lock_guard lock(mutex_);
+  frame_size_max_ = size;
+  if (inbound_) {
+    inbound_->set_frame_size_max(size);
+  }
+}
+
+void MediaStream::process_interval(TimePoint now) {
+  next_interval_time_ =
+      std::max(next_interval_time_ + audio_frame_interval, now - interval_backlog_max);
+  timer_.set_deadline(next_interval_time_);
+  const std::lock_guard lock(mutex_);
+  receive_packets(now);
+  if (settings_ && call_id_) {
+    send_packet();
+  }
+}
+
+void MediaStream::receive_packets(TimePoint now) {
+  ByteArray<rtp_datagram_size_max> buffer;
+  for (int count = 0; count < packets_per_interval_max; ++count) {
+    sockaddr_in socket_address{};
+    socklen_t address_size = sizeof(socket_address);
+    const ssize_t size = recvfrom(socket_.get(), buffer.data(), buffer.size(), MSG_TRUNC,
+                                  reinterpret_cast<sockaddr*>(&socket_address), &address_size);
+    if (size < 0 && errno == EAGAIN) {
+      return;
+    }
+    const Address source = runtime::to_address(socket_address);
+    if (size < 0 || size > std::ssize(buffer) || !settings_ ||
+        (source.ip != settings_->remote_address.ip &&
+         !(is_on_loopback_ && source.ip == INADDR_LOOPBACK))) {
+      continue;
+    }
+    const auto packet = parse_rtp_packet(ByteView(buffer).first(size));
+    if (packet && (!latched_port_ || source == settings_->remote_address)) {
+      latched_port_ = source.port;
+    }
+    if (!packet || latched_port_ != source.port) {
+      continue;
+    }
+    last_packet_time_ = now;
+    if (call_id_ && settings_->is_receiving) {
+      inbound_->add_packet(now, *packet, [this](ByteView frame) { send_frame_(*call_id_, frame); });
+    }
+  }
+}
+
+void MediaStream::send_packet() {
+  const Bytes payload = outbound_->convert_frame(jitter_buffer_.pop_frame());
+  if (settings_->is_sending) {
+    RtpPacket packet = next_header_;
+    packet.payload_type = settings_->sent_payload_type;
+    packet.payload = payload;
+    const Bytes datagram = encode_rtp_packet(packet);
+    const sockaddr_in destination = runtime::to_socket_address(
+        {settings_->remote_address.ip, latched_port_.value_or(settings_->remote_address.port)});
+    sendto(socket_.get(), datagram.data(), datagram.size(), 0,
+           reinterpret_cast<const sockaddr*>(&destination), sizeof(destination));
+    ++next_header_.sequence;
+  }
+  next_header_.has_marker = !settings_->is_sending;
+  next_header_.timestamp += audio::count_frame_samples(get_clock_rate(settings_->codec));
+}
+
+MediaPool::MediaPool(const GatewayConfig& config)
+    : config_(config), workers_(std::min<std::size_t>(count_usable_cores(), config.calls_max)) {}
+
+std::shared_ptr<MediaStream> MediaPool::open_stream(MediaStream::FrameSender send_frame) {
+  runtime::Descriptor socket = bind_next_port();
+  if (!socket.is_open()) {
+    return nullptr;
+  }
+  runtime::EventLoop& loop = workers_[stream_count_++ % workers_.size()].loop;
+  // Its timer belongs to `loop`, so it starts and is deleted there.
+  std::shared_ptr<MediaStream> stream(
+      new MediaStream(loop, std::move(socket), std::move(send_frame)),
+      [&loop](MediaStream* unused) {
+        unused->set_call(std::nullopt);
+        loop.post([unused] { delete unused; });
+      });
+  loop.post([started = stream.get()] { started->process_interval(runtime::read_boot_clock()); });
+  return stream;
+}
+
+runtime::Descriptor MediaPool::bind_next_port() {
+  runtime::Descriptor socket = runtime::open_socket(SOCK_DGRAM);
+  const std::int64_t first_port = config_.rtp_ports.min + config_.rtp_ports.min % 2;
+  const std::int64_t port_count = (config_.rtp_ports.max - first_port) / 2 + 1;
+  // In rotation, so that the last packets of a call do not reach the next one.
+  for (std::int64_t count = 0; socket.is_open() && count < port_count; ++count) {
+    const auto port = static_cast<std::uint16_t>(first_port + 2 * (next_port_++ % port_count));
+    if (runtime::bind_socket(socket, {config_.listen_address.ip, port})) {
+      return socket;
+    }
+  }
+  return {};
+}
+
+}  // namespace cedarline::sip

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <deque>
+#include <mutex>
+
+#include "audio/jitter_buffer.hpp"
+#include "runtime/descriptor.hpp"
+#include "runtime/loop_thread.hpp"
+#include "sip/gateway_config.hpp"
+#include "sip/sdp.hpp"
+#include "sip/transcoders.hpp"
+
+namespace cedarline::sip {
+
+/// The RTP socket and the audio of one call. Every 20 ms a media thread reads the packets that have
+/// arrived and sends one, so no sender can make it do more work. Its functions are thread-safe.
+class MediaStream {
+ public:
+  using FrameSender = std::function<void(CallId, ByteView frame)>;
+
+  MediaStream(runtime::EventLoop& loop, runtime::Descriptor socket, FrameSender send_frame);
+
+  std::uint16_t get_port() const;
+  /// RTP goes to, and comes from, only the IP of `settings.remote_address`. Behind a NAT the port
+  /// differs, so the first packet's port replaces the stated one.
+  void apply_settings(const MediaSettings& settings);
+  /// Audio flows while the call and the settings are set.
+  void set_call(std::optional<CallId> call_id);
+  TimePoint get_last_packet_time();
+
+  void receive_frame(CallId call_id, std::uint32_t sequence, ByteView frame);
+  void set_frame_size_max(std::size_t size);
+
+ private:
+  friend class MediaPool;
+
+  void process_interval(TimePoint now);
+  void receive_packets(TimePoint now);
+  void send_packet();
+
+  const runtime::Descriptor socket_;
+  /// A phone's wildcard socket then sends from 127.0.0.1, whatever address its SIP comes from.
+  const bool is_on_loopback_;
+  const FrameSender send_frame_;
+  /// Only the media thread uses these two.
+  runtime::Timer timer_;
+  TimePoint next_interval_time_;
+
+  std::mutex mutex_;
+  std::optional<CallId> call_id_;
+  std::optional<MediaSettings> settings_;
+  std::optional<std::uint16_t> latched_port_;
+  std::optional<InboundTranscoder> inbound_;
+  std::optional<OutboundTranscoder> outbound_;
+  std::size_t frame_size_max_ = audio_frame_size_max;
+  audio::JitterBuffer jitter_buffer_;
+  RtpPacket next_header_;
+  TimePoint last_packet_time_;
+};
+
+/// The media threads and the RTP ports. It outlives its streams.
+class MediaPool {
+ public:
+  explicit MediaPool(const GatewayConfig& config);
+
+  /// Returns null if no port or descriptor is free. `send_frame` is not called after the stream's
+  /// last owner has released it.
+  std::shared_ptr<MediaStream> open_stream(MediaStream::FrameSender send_frame);
+
+ private:
+  struct Worker {
+    runtime::EventLoop loop;
+    runtime::LoopThread thread{loop};
+  };
+
+  runtime::Descriptor bind_next_port();
+
+  const GatewayConfig& config_;
+  std::deque<Worker> workers_;
+  std::size_t stream_count_ = 0;
+  std::int64_t next_port_ = 0;
+};
+
+}  // namespace cedarline::sip

@@ -1,0 +1,177 @@
+#include "sip/sip_stack.hpp"
+
+#include <sofia-sip/auth_digest.h>
+#include <sofia-sip/hostdomain.h>
+#include <sofia-sip/msg_addr.h>
+#include <sofia-sip/msg_mclass.h>
+#include <sofia-sip/nta_stateless.h>
+#include <sofia-sip/sip_header.h>
+#include <sofia-sip/sip_status.h>
+#include <sofia-sip/su_log.h>
+#include <sofia-sip/tport_tag.h>
+#include <sys/eventfd.h>
+
+#include <absl/strings/ascii.h>
+#include <fmt/format.h>
+
+#include "base/check.hpp"
+#include "base/result.hpp"
+#include "runtime/sockets.hpp"
+
+namespace cedarline::sip {
+namespace {
+
+/// Sofia answers malformed requests by itself, at the host that their Via names. It resolves a name
+/// there with a blocking call, and aborts on a long IPv6 reference. So each Via must name an IP.
+issize_t parse_via(su_home_t* home, msg_header_t* header, char* text, isize_t size) {
+  header->sh_class = sip_via_class;
+  const issize_t result = sip_via_class->hc_parse(home, header, text, size);
+  const auto* via = reinterpret_cast<const sip_via_t*>(header);
+  if (result < 0 || via->v_maddr != nullptr) {
+    return -1;
+  }
+  if (via->v_received != nullptr) {
+    return host_is_ip_address(via->v_received) != 0 ? result : -1;
+  }
+  // For a valid request, Sofia replaces this unreachable address with the source address.
+  if (host_is_ip4_address(via->v_host) == 0) {
+    msg_header_replace_param(home, header->sh_common, "received=::");
+  }
+  return result;
+}
+
+/// Sofia finds a header's parser by name, and its field by class, each by linear probing. So the
+/// class with parse_via takes the slot of Via, and the original moves to the next free one.
+const msg_mclass_t* create_message_class() {
+  static msg_hclass_s checked_via_class = *sip_via_class;
+  checked_via_class.hc_parse = parse_via;
+  msg_mclass_t* message_class = msg_mclass_clone(sip_default_mclass(), 0, 0);
+  CEDARLINE_CHECK(message_class != nullptr);
+  const auto find_slot = [&](const char* name) {
+    return const_cast<msg_href_t*>(msg_find_hclass(message_class, name, nullptr));
+  };
+  msg_href_t* const slots = message_class->mc_hash;
+  auto free_index = find_slot("Via") - slots;
+  while (slots[free_index].hr_class != nullptr) {
+    free_index = (free_index + 1) % message_class->mc_hash_size;
+  }
+  slots[free_index] = *find_slot("Via");
+  ++message_class->mc_hash_used;
+  find_slot("Via")->hr_class = find_slot("v")->hr_class = &checked_via_class;
+  return message_class;
+}
+
+const msg_mclass_t* initialize_library() {
+  CEDARLINE_CHECK(su_init() == 0);
+  // It would otherwise print a line for each malformed datagram.
+  su_log_redirect(su_log_default, [](void*, const char*, va_list) {}, nullptr);
+  return create_message_class();
+}
+
+}  // namespace
+
+SipStack::SipStack(const Address& address, RequestHandler handle_request)
+    : handle_request_(std::move(handle_request)),
+      wakeup_descriptor_(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)) {
+  static const msg_mclass_t* const message_class = initialize_library();
+  root_.reset(su_root_create(nullptr));
+  if (!root_ || !wakeup_descriptor_.is_open()) {
+    runtime::throw_system_error("cannot create the SIP event loop");
+  }
+  su_wait_t wait;
+  su_wait_create(&wait, wakeup_descriptor_.get(), SU_WAIT_IN);
+  const auto handle_wakeup = [](su_root_magic_t*, su_wait_t*, su_wakeup_arg_t* self) {
+    static_cast<SipStack*>(self)->run_posted_callbacks();
+    return 0;
+  };
+  CEDARLINE_CHECK(su_root_register(root_.get(), &wait, handle_wakeup, this, 0) > 0);
+
+  const auto handle_message = [](nta_agent_magic_t* self, nta_agent_t*, msg_t* raw_message,
+                                 sip_t* fields) {
+    Message message(raw_message);
+    if (fields->sip_request != nullptr && fields->sip_request->rq_method != sip_method_ack) {
+      reinterpret_cast<SipStack*>(self)->handle_request_(std::move(message));
+    }
+    return 0;
+  };
+  const std::string url = fmt::format("sip:{};transport=udp", to_string(address));
+  // Responses go to the source port even without `rport` (2), and a long request stays on UDP.
+  agent_.reset(nta_agent_create(
+      root_.get(), URL_STRING_MAKE(url.c_str()), handle_message,
+      reinterpret_cast<nta_agent_magic_t*>(this), NTATAG_UA(1), NTATAG_MCLASS(message_class),
+      NTATAG_MAXSIZE(message_size_max), NTATAG_SERVER_RPORT(2), NTATAG_CLIENT_RPORT(1),
+      NTATAG_UDP_MTU(UINT16_MAX), TPTAG_STUN_SERVER(0), TPTAG_UDP_RMEM(4 << 20), TAG_END()));
+  if (!agent_) {
+    // Sofia loses the cause.
+    runtime::bind_socket(runtime::open_socket(SOCK_DGRAM), address);
+    throw InputError(fmt::format("cannot listen for SIP on {}: {}", to_string(address),
+                                 std::generic_category().message(errno)));
+  }
+}
+
+void SipStack::run_step(Duration timeout) { su_root_step(root_.get(), timeout / 1ms); }
+
+void SipStack::post(std::function<void()> callback) {
+  const std::lock_guard lock(mutex_);
+  posted_callbacks_.push_back(std::move(callback));
+  eventfd_write(wakeup_descriptor_.get(), 1);
+}
+
+void SipStack::run_posted_callbacks() {
+  std::vector<std::function<void()>> callbacks;
+  {
+    const std::lock_guard lock(mutex_);
+    eventfd_t count = 0;
+    eventfd_read(wakeup_descriptor_.get(), &count);
+    callbacks.swap(posted_callbacks_);
+  }
+  for (const auto& callback : callbacks) {
+    callback();
+  }
+}
+
+void SipStack::reply_statelessly(Message request, int status, const std::string& header) {
+  nta_msg_treply(agent_.get(), request.release(), status, sip_status_phrase(status),
+                 TAG_IF(!header.empty(), SIPTAG_HEADER_STR(header.c_str())), TAG_END());
+}
+
+ServerTransaction SipStack::create_transaction(Message request, nta_leg_t* dialog) {
+  return ServerTransaction(
+      nta_incoming_create(agent_.get(), dialog, request.release(), nullptr, TAG_END()));
+}
+
+Address get_source_address(msg_t* message) {
+  return runtime::to_address(msg_addr(message)->su_sin);
+}
+
+std::string get_url_user(const url_t* url) {
+  std::string user = url->url_user != nullptr ? url->url_user : "";
+  user.resize(url_unescape_to(user.data(), user.c_str(), user.size()));
+  return absl::AsciiStrToLower(user);
+}
+
+std::string_view get_body(const sip_t& message) {
+  const sip_payload_t* body = message.sip_payload;
+  return body != nullptr ? std::string_view(body->pl_data, body->pl_len) : "";
+}
+
+std::optional<DigestCredentials> find_credentials(msg_t* request, const std::string& realm) {
+  const auto copy_text = [](const char* text) { return text != nullptr ? text : std::string(); };
+  for (const msg_auth_t* header = sip_object(request)->sip_authorization; header != nullptr;
+       header = header->au_next) {
+    auth_response_t fields{.ar_size = sizeof(fields)};
+    if (header->au_params != nullptr &&
+        auth_digest_response_get(msg_home(request), &fields, header->au_params) > 0 &&
+        copy_text(fields.ar_realm) == realm) {
+      return DigestCredentials{.user = copy_text(fields.ar_username),
+                               .nonce = copy_text(fields.ar_nonce),
+                               .uri = copy_text(fields.ar_uri),
+                               .response = copy_text(fields.ar_response),
+                               .nonce_count = fields.ar_auth ? copy_text(fields.ar_nc) : "",
+                               .client_nonce = copy_text(fields.ar_cnonce)};
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace cedarline::sip

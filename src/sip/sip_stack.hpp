@@ -1,0 +1,66 @@
+#pragma once
+
+#include <sofia-sip/msg.h>
+#include <sofia-sip/nta.h>
+
+#include <functional>
+#include <memory>
+#include <mutex>
+
+#include "runtime/descriptor.hpp"
+#include "sip/authenticator.hpp"
+
+namespace cedarline::sip {
+
+template <auto Destroy>
+struct Deleter {
+  void operator()(auto* object) const { Destroy(object); }
+};
+using Message = std::unique_ptr<msg_t, Deleter<msg_destroy>>;
+/// One that has no final response sends 500 when it is destroyed.
+using ServerTransaction = std::unique_ptr<nta_incoming_t, Deleter<nta_incoming_destroy>>;
+using ClientTransaction = std::unique_ptr<nta_outgoing_t, Deleter<nta_outgoing_destroy>>;
+
+inline constexpr std::size_t message_size_max = 16'384;
+inline constexpr const char* allowed_methods = "INVITE, ACK, CANCEL, BYE, OPTIONS, REGISTER";
+
+/// Sofia-SIP's transport and transaction layers, on one UDP socket and on the calling thread.
+class SipStack {
+ public:
+  /// Gets each request that belongs to no transaction or dialog. The stack has no state for it yet.
+  using RequestHandler = std::function<void(Message request)>;
+
+  /// Throws InputError if `address` cannot be bound.
+  SipStack(const Address& address, RequestHandler handle_request);
+
+  nta_agent_t* get_agent() const { return agent_.get(); }
+  /// Handles the messages, timers and posted callbacks that become due within `timeout`.
+  void run_step(Duration timeout);
+  /// The only thread-safe function.
+  void post(std::function<void()> callback);
+
+  /// Leaves no state. `header` is a whole line without its end, or empty.
+  void reply_statelessly(Message request, int status, const std::string& header = "");
+  /// Only for the handler's request, during its call. `dialog` may be null.
+  ServerTransaction create_transaction(Message request, nta_leg_t* dialog);
+
+ private:
+  void run_posted_callbacks();
+
+  RequestHandler handle_request_;
+  runtime::Descriptor wakeup_descriptor_;
+  std::mutex mutex_;
+  std::vector<std::function<void()>> posted_callbacks_;
+  std::unique_ptr<su_root_t, Deleter<su_root_destroy>> root_;
+  std::unique_ptr<nta_agent_t, Deleter<nta_agent_destroy>> agent_;
+};
+
+Address get_source_address(msg_t* message);
+/// Without escapes, and in lower case.
+std::string get_url_user(const url_t* url);
+/// Is empty if the message has no body.
+std::string_view get_body(const sip_t& message);
+/// Returns the digest credentials for `realm`.
+std::optional<DigestCredentials> find_credentials(msg_t* request, const std::string& realm);
+
+}  // namespace cedarline::sip

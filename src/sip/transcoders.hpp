@@ -1,0 +1,60 @@
+// Conversion between RTP payloads and Cedarline's frames of 20 ms, without I/O.
+#pragma once
+
+#include <functional>
+
+#include "audio/codec.hpp"
+#include "base/rate_limiter.hpp"
+#include "sip/codecs.hpp"
+#include "sip/rtp_packet.hpp"
+
+namespace cedarline::sip {
+
+inline constexpr Duration packet_duration_max = 120ms;
+
+/// From SIP to Cedarline. Opus is encoded again too: a phone's variable frame sizes would reveal
+/// the speech to relays, and would not follow the low rate.
+class InboundTranscoder {
+ public:
+  using FrameHandler = std::function<void(ByteView frame)>;
+
+  explicit InboundTranscoder(PayloadFormat format);
+
+  const PayloadFormat& get_format() const { return format_; }
+  void set_frame_size_max(std::size_t size) { encoder_.set_frame_size_max(size); }
+  /// Conceals lost packets. Drops one that is late, malformed, of another payload type, or ahead of
+  /// real time.
+  void add_packet(TimePoint now, const RtpPacket& packet, const FrameHandler& handle_frame);
+
+ private:
+  /// Returns how many packets are missing before `packet`, or nothing if it is late.
+  std::optional<int> advance_sequence(const RtpPacket& packet);
+  /// An empty `payload` is concealed.
+  void append_samples(TimePoint now, ByteView payload, int sample_count);
+
+  PayloadFormat format_;
+  int rate_;
+  /// Null for G.711.
+  std::unique_ptr<OpusDecoder, decltype(&opus_decoder_destroy)> opus_decoder_;
+  audio::Encoder encoder_;
+  std::vector<std::int16_t> samples_;
+  RateLimiter duration_limiter_;
+  std::optional<std::uint32_t> source_id_;
+  std::uint16_t sequence_ = 0;
+};
+
+/// From Cedarline to SIP. Opus passes unchanged.
+class OutboundTranscoder {
+ public:
+  explicit OutboundTranscoder(Codec codec);
+
+  /// Returns a payload of 20 ms, also if `frame` is missing (empty) or malformed.
+  Bytes convert_frame(ByteView frame);
+
+ private:
+  Codec codec_;
+  /// Only for G.711.
+  std::optional<audio::Decoder> decoder_;
+};
+
+}  // namespace cedarline::sip

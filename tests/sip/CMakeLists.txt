@@ -1,0 +1,1 @@
+cedarline_add_test(sip_test cedarline_sip)
