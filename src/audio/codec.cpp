@@ -20,6 +20,16 @@ Encoder::Encoder(int rate)
   opus_encoder_ctl(state_.get(), OPUS_SET_VBR(0));
 }
 
+void Encoder::reduce_complexity() {
+  opus_encoder_ctl(state_.get(), OPUS_SET_COMPLEXITY(1));
+  opus_int32 rate = 0;
+  opus_encoder_ctl(state_.get(), OPUS_GET_SAMPLE_RATE(&rate));
+  // Opus then uses its cheaper transform codec at the full rate, which is ample for this bandwidth.
+  if (rate == codec_sample_rates.front()) {
+    opus_encoder_ctl(state_.get(), OPUS_SET_SIGNAL(OPUS_SIGNAL_MUSIC));
+  }
+}
+
 void Encoder::set_frame_size_max(std::size_t size) {
   const auto bit_count = static_cast<int>(8 * std::min(size, encoded_frame_size));
   opus_encoder_ctl(state_.get(), OPUS_SET_BITRATE(bit_count * int{1s / audio_frame_interval}));

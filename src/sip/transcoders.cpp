@@ -41,6 +41,7 @@ InboundTranscoder::InboundTranscoder(PayloadFormat format)
                     opus_decoder_destroy),
       encoder_(rate_) {
   CEDARLINE_CHECK(opus_decoder_ != nullptr || format.codec != Codec::opus);
+  encoder_.reduce_complexity();
 }
 
 void InboundTranscoder::add_packet(TimePoint now, const RtpPacket& packet,
