@@ -145,7 +145,6 @@ void Bridge::handle_event(const Event& event) {
     last_probe_time_ = runtime::read_boot_clock();
     stream_->set_call(call_id_);
     dialog_.accept_call();
-    forward_hold();
   } else if (event.kind == EventKind::call_ended) {
     dialog_.end_call(to_sip_status(event.reason));
     release_line(to_string(event.reason));
@@ -163,13 +162,9 @@ void Bridge::end_call(int status, const std::string& reason) {
   release_line(reason);
 }
 
-void Bridge::handle_media(const MediaSettings& settings, bool is_held) {
+void Bridge::handle_media(const MediaSettings& settings, bool /*is_held*/) {
   stream_->apply_settings(settings);
-  is_held_by_user_agent_ = is_held;
-  forward_hold();
 }
-
-void Bridge::forward_hold() {}
 
 void Bridge::handle_answer() {
   stage_ = Stage::answering;

@@ -7,6 +7,9 @@
 #include <spandsp/private/g711.h>
 // clang-format on
 
+#include <algorithm>
+#include <utility>
+
 #include "base/check.hpp"
 
 namespace cedarline::sip {

@@ -1,5 +1,6 @@
 #include "sip/gateway_config.hpp"
 
+#include <absl/strings/str_cat.h>
 #include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 #include <gmock/gmock.h>
@@ -74,10 +75,10 @@ TEST_F(GatewayConfigTest, ErrorsNameTheLineAndTheKey) {
             ":6: phone.0.sip_password: expected at least 8"},
            {phone + format_phone("amy") + "sip_user = 'ANN'",
             ":11: phone.1.sip_user: \"ann\" is already"},
-           {phone + open_trunk + line, ":11: trunk.0.line.0.user: \"ann\" is already"},
+           {absl::StrCat(phone, open_trunk, line), ":11: trunk.0.line.0.user: \"ann\" is already"},
            {trunk + line, "sip_user"},
            {open_trunk, "needs at least one [[trunk.line]]"},
-           {open_trunk + "allowed_ranges = ['192.0.2.1/24']\n" + line,
+           {absl::StrCat(open_trunk, "allowed_ranges = ['192.0.2.1/24']\n", line),
             ":6: trunk.0.allowed_ranges.0: "}}) {
     EXPECT_THAT(get_error(text), HasSubstr(expected));
   }
