@@ -38,7 +38,7 @@ function(cedarline_add_library name)
   set_property(GLOBAL APPEND PROPERTY cedarline_libraries ${name})
 endfunction()
 
-# Builds the three programs, which run each other.
+# Builds the programs, which run each other.
 add_custom_target(programs)
 
 # Defines the program `name` from the current directory's .cpp files. The remaining arguments are

@@ -8,12 +8,15 @@ install(FILES prometheus-alerts.yml grafana-dashboard.json
         DESTINATION ${CMAKE_INSTALL_DATADIR}/cedarline COMPONENT directory)
 install(TARGETS cedarline-harness COMPONENT harness)
 install(DIRECTORY ../scenarios DESTINATION ${CMAKE_INSTALL_DATADIR}/cedarline COMPONENT harness)
+install(TARGETS cedarline-sip-gateway COMPONENT gateway)
 install(FILES ../CHANGELOG.md DESTINATION ${CMAKE_INSTALL_DOCDIR} COMPONENT suite)
 # Only in the packages: the services need their paths and their users.
 install(FILES cedarline-directory.service
         DESTINATION lib/systemd/system COMPONENT directory EXCLUDE_FROM_ALL)
 install(FILES cedarline-supernode.service
         DESTINATION lib/systemd/system COMPONENT client EXCLUDE_FROM_ALL)
+install(FILES cedarline-sip-gateway.service
+        DESTINATION lib/systemd/system COMPONENT gateway EXCLUDE_FROM_ALL)
 install(FILES 30-cedarline.conf DESTINATION lib/sysctl.d COMPONENT client EXCLUDE_FROM_ALL)
 install(FILES supernode.conf DESTINATION /etc/cedarline COMPONENT client EXCLUDE_FROM_ALL)
 
@@ -49,6 +52,12 @@ set(CPACK_DEBIAN_DIRECTORY_PACKAGE_DEPENDS
 
 set(CPACK_COMPONENT_HARNESS_DESCRIPTION "The storm harness, the simulator and the checker.")
 set(CPACK_COMPONENT_HARNESS_DEPENDS directory)
+
+set(CPACK_DEBIAN_GATEWAY_PACKAGE_NAME cedarline-sip-gateway)
+set(CPACK_COMPONENT_GATEWAY_DESCRIPTION "The gateway for SIP phones and trunks.")
+set(CPACK_COMPONENT_GATEWAY_DEPENDS client)
+set(CPACK_DEBIAN_GATEWAY_PACKAGE_DEPENDS adduser)
+file(GLOB CPACK_DEBIAN_GATEWAY_PACKAGE_CONTROL_EXTRA debian/gateway/*)
 
 set(CPACK_DEBIAN_SUITE_PACKAGE_NAME cedarline)
 set(CPACK_COMPONENT_SUITE_DESCRIPTION "The client, the directory and the harness.")

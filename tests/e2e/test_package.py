@@ -124,14 +124,14 @@ def test_dependencies_can_be_installed(package_directory: Path) -> None:
         ["apt-get", "install", "--simulate", "--reinstall", *package_directory.glob("*.deb")],
         text=True)
     assert {"cedarline", "cedarline-client", "cedarline-directory", "cedarline-harness",
-            "libcedarline0.3", "libcedarline-dev"} <= set(
+            "cedarline-sip-gateway", "libcedarline0.3", "libcedarline-dev"} <= set(
         re.findall(r"^Inst (\S+)", output, re.MULTILINE))
 
 
 def test_client_has_no_code_of_the_directory_or_the_harness(package_directory: Path) -> None:
     package, = package_directory.glob("cedarline-client_*.deb")
     dependencies = subprocess.check_output(["dpkg-deb", "--field", package, "Depends"], text=True)
-    assert "libsodium" in dependencies and not re.search("etcd|grpc|rocksdb", dependencies)
+    assert "libsodium" in dependencies and not re.search("etcd|grpc|rocksdb|sofia", dependencies)
     for program in ("cedarline", "cedarline-directory"):
         symbols = subprocess.check_output(
             ["nm", "--demangle", REPOSITORY / "build/release/bin" / program], text=True)
@@ -139,7 +139,8 @@ def test_client_has_no_code_of_the_directory_or_the_harness(package_directory: P
 
 
 @pytest.mark.parametrize(("command", "package"),
-                         [("init", "cedarline-directory"), ("simulate", "cedarline-harness")])
+                         [("init", "cedarline-directory"), ("simulate", "cedarline-harness"),
+                          ("sip-gateway", "cedarline-sip-gateway")])
 def test_client_alone_names_the_missing_package(package_directory: Path, tmp_path: Path,
                                                 command: str, package: str) -> None:
     subprocess.check_call(
@@ -149,7 +150,8 @@ def test_client_alone_names_the_missing_package(package_directory: Path, tmp_pat
     assert result.returncode == 2 and f"install the package {package}" in result.stderr
 
 
-@pytest.mark.parametrize("program", ["cedarline-directory", "cedarline-harness"])
+@pytest.mark.parametrize("program",
+                         ["cedarline-directory", "cedarline-harness", "cedarline-sip-gateway"])
 def test_client_forwards_every_command_of_the_other_programs(program: str) -> None:
     def run_help(*command: str | Path) -> str:
         return subprocess.check_output([*command, "--help"], text=True)
@@ -162,7 +164,8 @@ def test_client_forwards_every_command_of_the_other_programs(program: str) -> No
 
 
 def test_systemd_accepts_the_units(unpacked_root: Path, tmp_path: Path) -> None:
-    for name in ("cedarline-directory.service", "cedarline-supernode.service"):
+    for name in ("cedarline-directory.service", "cedarline-supernode.service",
+                 "cedarline-sip-gateway.service"):
         text = (unpacked_root / "usr/lib/systemd/system" / name).read_text()
         (tmp_path / name).write_text(text.replace("=/usr/bin/", f"={unpacked_root}/usr/bin/"))
         subprocess.check_call(["systemd-analyze", "verify", "--recursive-errors=no",
