@@ -8,6 +8,9 @@
  * A wait that starts after the callee's request outlasts its permit. A wait that started before
  * may end at any time, so a request clears it. A paused witness clock only lengthens a wait.
  *
+ * A witness signs only under a durable mark, which it clears after its wait. After a reboot it
+ * waits only if it finds the mark. Other users of the bucket may set it at any time.
+ *
  * With ERASURES, any witness may lose its key. The next process at its location states that, and
  * a wait later the directory counts it as an acknowledger. A false statement is one of the FAULTS.
  *
@@ -23,6 +26,8 @@
  *   CALLEE_WAIT_ONLY      a witness records a permit only for the callee
  *   NO_WITNESS_WAIT       a witness acknowledges as soon as it has synced
  *   NO_START_WAIT         a restarted witness assumes that it has signed nothing
+ *   UNSYNCED_MARK         a witness signs while its mark is only in memory
+ *   EARLY_UNMARKING       a witness clears its mark before its wait has ended
  *   UNSYNCED_FLOOR        a witness acknowledges a floor that is only in memory
  *   SIGNING_DURING_SYNC   a witness ends its wait on receipt, and signs until the sync ends
  *   NO_DIRECTORY_WAIT     W acknowledgements suffice, whatever the directory has permitted
@@ -52,6 +57,7 @@
 /* Witnesses below liar_count lie. The others below faulty_count may be rolled back. */
 byte liar_count, faulty_count = FAULTS;
 byte in_memory, on_disk; /* The witnesses that hold the new floor. */
+byte marked; /* The witnesses whose disk has the mark of the user's bucket. */
 byte waiting, signers, acknowledgers;
 bool is_caller_replaced, is_unexpired, has_permit;
 bool is_committed, is_directory_waiting, is_acknowledged;
@@ -75,6 +81,16 @@ bool is_committed, is_directory_waiting, is_acknowledged;
 #else
 #define ACKNOWLEDGEABLE on_disk
 #endif
+#ifdef UNSYNCED_MARK
+#define HAS_MARK true
+#else
+#define HAS_MARK HAS(marked, _pid)
+#endif
+#ifdef EARLY_UNMARKING
+#define MAY_UNMARK true
+#else
+#define MAY_UNMARK (!HAS(waiting, _pid))
+#endif
 #define IS_LIAR (_pid < liar_count)
 
 bool is_started;
@@ -86,14 +102,16 @@ end:
   do
   :: d_step { /* Signs the callee's request. */
 #ifdef SIGNING_DURING_SYNC
-       IS_LIAR || !HAS(on_disk, _pid) ->
+       IS_LIAR || (HAS_MARK && !HAS(on_disk, _pid)) ->
        waiting = waiting | (BIT(_pid) & ~in_memory);
 #else
-       IS_LIAR || !HAS(in_memory, _pid) ->
+       IS_LIAR || (HAS_MARK && !HAS(in_memory, _pid)) ->
        waiting = waiting | ((RECORDS_PERMIT && !IS_LIAR) << _pid);
 #endif
        ADD(signers, _pid)
      }
+  :: d_step { !IS_LIAR -> ADD(marked, _pid) }
+  :: d_step { MAY_UNMARK -> REMOVE(marked, _pid) }
   :: d_step { is_committed && !IS_LIAR -> ADD(in_memory, _pid) }
   :: d_step { HAS(in_memory, _pid) -> ADD(on_disk, _pid) }
   :: d_step {
@@ -106,12 +124,12 @@ end:
 #ifdef NO_START_WAIT
        REMOVE(waiting, _pid)
 #else
-       ADD(waiting, _pid)
+       waiting = (waiting & ~BIT(_pid)) | (marked & BIT(_pid))
 #endif
      }
   :: d_step { /* Returns to a snapshot of its disk and memory. */
        _pid < faulty_count ->
-       REMOVE(in_memory, _pid); REMOVE(on_disk, _pid); REMOVE(waiting, _pid)
+       REMOVE(in_memory, _pid); REMOVE(on_disk, _pid); REMOVE(waiting, _pid); REMOVE(marked, _pid)
      }
 #ifdef ERASURES
   :: d_step { _pid < faulty_count -> ADD(acknowledgers, _pid) }

@@ -1,5 +1,5 @@
 // The permits that a witness has signed, as far as fences need them. It is not stored: a witness
-// that has restarted waits as if it had just signed for everybody.
+// that has restarted waits as if it had just signed for everybody in its SignatureMarks.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

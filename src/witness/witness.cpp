@@ -20,6 +20,9 @@ static_assert(2 * (permit_rate.burst_units +
 /// Between two contacts that are further apart, the directory may have been down.
 constexpr Duration contact_gap_max = 2min;
 
+/// Every replica sends a directive every 5 s. After this silence, every call needs the witnesses.
+constexpr Duration directive_gap_max = 12s;
+
 /// The nonce decides how much of the burst a request may use. So overloaded witnesses all drop the
 /// same requests, and the others still get a quorum.
 Rate scale_burst(const Rate& rate, const Nonce& nonce) {
@@ -86,6 +89,10 @@ void Witness::handle_directive(TimePoint now, const Endpoint& source, std::size_
     store_.mark_changed();
   }
   apply_flags(*membership, directive);
+  directive_time_ = now;
+  if (state.get_marks().clear_expired_marks(now, start_time_)) {
+    store_.mark_changed();
+  }
   if (state.is_active(id, *membership)) {
     const bool was_loaded = state.is_loaded(id, *membership);
     membership->lease.handle_renewal(directive.lease_nonce());
@@ -178,13 +185,16 @@ directory::proto::WitnessReport Witness::build_report(TimePoint now, const Roste
   report.set_has_successor(membership.has_successor);
   report.set_retirement_mark(membership.retirement_mark);
   // An inactive roster signs for nobody, which is a floor for all of its users.
-  const std::uint32_t roster_wait_ms = compute_wait_ms(now, membership.signature_time);
+  const SignatureMarks& marks = store_.get_state().get_marks();
+  const std::uint32_t roster_wait_ms =
+      compute_wait_ms(now, membership.signature_time, marks.has_inherited_mark());
   report.set_retirement_wait_ms(membership.retirement_mark != 0 ? roster_wait_ms : 0);
   for (const std::uint64_t user : directive.fences().users()) {
     const PermitLog::Entry* found = permit_log_.find_entry(UserId{user});
     const PermitLog::Entry entry = found != nullptr ? *found : PermitLog::Entry();
     directory::proto::FenceResult& result = *report.add_fences();
-    result.set_wait_ms(is_active ? compute_wait_ms(now, entry.fenced_signature_time)
+    result.set_wait_ms(is_active ? compute_wait_ms(now, entry.fenced_signature_time,
+                                                   marks.is_inherited(UserId{user}))
                                  : roster_wait_ms);
     for (const UserId party : entry.parties) {
       result.add_parties(to_underlying(party));
@@ -193,8 +203,9 @@ directory::proto::WitnessReport Witness::build_report(TimePoint now, const Roste
   return report;
 }
 
-std::uint32_t Witness::compute_wait_ms(TimePoint now, TimePoint signature_time) const {
-  if (store_.is_key_inherited()) {
+std::uint32_t Witness::compute_wait_ms(TimePoint now, TimePoint signature_time,
+                                       bool has_inherited_mark) const {
+  if (has_inherited_mark) {
     signature_time = std::max(signature_time, start_time_);
   }
   return to_milliseconds(std::max(signature_time + witness_wait, now) - now).count();
@@ -234,7 +245,7 @@ void Witness::handle_request(TimePoint now, const Endpoint& source, const Witnes
     environment_.transport.send_in_class(source, encode_witness_answer(answer).get_view(),
                                          TrafficClass::call_setup);
   };
-  if (proof) {
+  if (proof || (verdict == Verdict::granted && !mark_parties(now, *membership, question))) {
     store_.sync_changes(now, send_answer);
   } else {
     send_answer();
@@ -262,6 +273,24 @@ Verdict Witness::judge_ring(TimePoint now, Membership& membership, const Questio
     permit_log_.add_signature(now, question.caller.user, question.callee.user);
   }
   return Verdict::granted;
+}
+
+bool Witness::mark_parties(TimePoint now, const Membership& membership, const Question& question) {
+  SignatureMarks& marks = store_.get_state().get_marks();
+  const std::uint64_t next_number = store_.get_next_change_number();
+  std::uint64_t change_number = 0;
+  for (const UserId user : {question.callee.user, question.caller.user}) {
+    if (membership.range.contains(user)) {
+      change_number = std::max(change_number, marks.mark_user(now, user, next_number));
+    }
+  }
+  if (change_number == next_number) {
+    if (directive_time_ + directive_gap_max < now) {
+      marks.mark_all_users(next_number);
+    }
+    store_.mark_changed();
+  }
+  return store_.is_synced(change_number);
 }
 
 // A confirmation allows no ring, so a fence does not wait for it.

@@ -42,13 +42,17 @@ class Witness {
   directory::proto::WitnessReport build_report(TimePoint now, const RosterId& id,
                                                Membership& membership,
                                                const directory::proto::Directive& directive);
-  /// Returns the time until every permit that was signed by `signature_time` has expired.
-  std::uint32_t compute_wait_ms(TimePoint now, TimePoint signature_time) const;
+  /// Returns the time until every permit that was signed by `signature_time` has expired, and
+  /// every permit of an earlier process if `has_inherited_mark`.
+  std::uint32_t compute_wait_ms(TimePoint now, TimePoint signature_time,
+                                bool has_inherited_mark) const;
 
   void handle_request(TimePoint now, const Endpoint& source, const WitnessRequest& request);
   /// Returns null unless the witness signs for that roster now.
   Membership* find_signing_membership(TimePoint now, const RosterId& id);
   Verdict judge_ring(TimePoint now, Membership& membership, const Question& question);
+  /// Marks the users of a granted ring. Returns whether their marks are durable.
+  bool mark_parties(TimePoint now, const Membership& membership, const Question& question);
   Verdict judge_confirmation(const Question& question, const crypto::TicketClaims& claims);
 
   overlay::Environment environment_;
@@ -57,6 +61,7 @@ class Witness {
   WitnessStore store_;
   PermitLog permit_log_;
   TimePoint start_time_;
+  TimePoint directive_time_ = TimePoint::min();
   std::optional<TimePoint> directory_contact_time_;
   SharedRateLimiter permit_limiter_;
   SharedRateLimiter confirmation_limiter_;

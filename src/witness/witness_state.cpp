@@ -120,6 +120,7 @@ void WitnessState::write_memberships(proto::StoredState& record) const {
     stored.set_was_leased(membership.was_leased);
     stored.set_retirement_mark(membership.retirement_mark);
   }
+  record.set_signature_marks(marks_.encode_marks());
   if (last_forgotten_id_) {
     record.set_forgotten_history(last_forgotten_id_->history);
     record.set_forgotten_position(last_forgotten_id_->position);
@@ -140,7 +141,7 @@ bool WitnessState::merge_record(const proto::StoredState& record, bool is_snapsh
   if (record.has_forgotten_history()) {
     last_forgotten_id_ = {record.forgotten_history(), record.forgotten_position()};
   }
-  return table_.merge_record(record, is_snapshot);
+  return marks_.load_marks(record.signature_marks()) && table_.merge_record(record, is_snapshot);
 }
 
 }  // namespace cedarline::witness

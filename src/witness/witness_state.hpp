@@ -8,6 +8,7 @@
 
 #include "witness/floor_table.hpp"
 #include "witness/membership.hpp"
+#include "witness/signature_marks.hpp"
 
 namespace cedarline::witness {
 
@@ -18,6 +19,7 @@ class WitnessState {
   static constexpr std::size_t ended_memberships_max = 64;
 
   FloorTable& get_table() { return table_; }
+  SignatureMarks& get_marks() { return marks_; }
 
   Membership* find_membership(const RosterId& id);
   /// Returns null for a roster that may have been forgotten.
@@ -36,7 +38,8 @@ class WitnessState {
 
   /// Writes all but the table.
   void write_memberships(proto::StoredState& record) const;
-  /// Replaces the memberships, and merges the table. Returns false for a malformed record.
+  /// Replaces the memberships and the marks, and merges the table. Returns false for a malformed
+  /// record.
   bool merge_record(const proto::StoredState& record, bool is_snapshot);
 
  private:
@@ -46,6 +49,7 @@ class WitnessState {
   void erase_uncovered_users();
 
   FloorTable table_;
+  SignatureMarks marks_;
   std::map<RosterId, Membership> memberships_;
   /// No roster up to this one is added.
   std::optional<RosterId> last_forgotten_id_;

@@ -30,8 +30,7 @@ std::optional<proto::StoredState> load_record(overlay::StateStore& records, Stat
 
 WitnessStore::WitnessStore(const overlay::Environment& environment, const crypto::Key& new_seed)
     : records_(environment.state_store) {
-  is_key_inherited_ = load_records();
-  if (!is_key_inherited_) {
+  if (!load_records()) {
     state_ = {};
     generation_ = 0;
     keys_.seed = new_seed;

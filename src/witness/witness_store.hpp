@@ -18,8 +18,6 @@ class WitnessStore {
   WitnessStore(const overlay::Environment& environment, const crypto::Key& new_seed);
 
   const crypto::SigningKeyPair& get_keys() const { return keys_; }
-  /// Returns whether an earlier process may have signed with the key.
-  bool is_key_inherited() const { return is_key_inherited_; }
   /// Returns whether this process has synced the key, and its last write has succeeded.
   bool is_writable() const { return is_writable_; }
 
@@ -27,6 +25,9 @@ class WitnessStore {
 
   /// Call after each change of the state that a later sync must cover.
   void mark_changed() { ++change_count_; }
+  /// Changes are numbered from 1.
+  std::uint64_t get_next_change_number() const { return change_count_ + 1; }
+  bool is_synced(std::uint64_t change_number) const { return change_number <= synced_count_; }
   /// Calls `callback`, perhaps at once, when all marked changes are durable. It is dropped if the
   /// write fails, or if too many wait.
   void sync_changes(TimePoint now, SyncCallback callback);
@@ -52,7 +53,6 @@ class WitnessStore {
   std::uint64_t synced_count_ = 0;
   std::deque<Waiter> waiters_;
   TimePoint retry_time_ = TimePoint::min();
-  bool is_key_inherited_ = false;
   bool is_writable_ = false;
   bool is_writing_ = false;
   /// A snapshot that has failed may still be written, and then supersedes the changes.

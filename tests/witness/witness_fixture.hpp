@@ -194,13 +194,13 @@ class WitnessFixture : private Transport,
   }
 
   /// Each call stands for another process.
-  witness::Inquiry make_confirmation(const link::SessionId& session,
-                                     std::uint32_t list_version = 0) {
+  witness::Inquiry make_confirmation(const link::SessionId& session, std::uint32_t list_version = 0,
+                                     std::uint32_t installation_tag = 0) {
     const crypto::SessionKeys keys = crypto::generate_session_keys(suite, random);
     const crypto::TicketClaims claims{session.user, session.epoch, keys.exchange.public_key,
                                       keys.signing.public_key};
     const witness::Question question{
-        witness::Purpose::confirmation, {}, session, session, list_version};
+        witness::Purpose::confirmation, {}, session, session, list_version, installation_tag};
     return {question,
             witness::sign_ticket_proof(
                 suite, keys.signing,

@@ -216,6 +216,7 @@ TEST_F(WitnessTest, SyncsAFloorThatAPageHasBrought) {
 
 TEST_F(WitnessTest, RestartedWitnessSyncsAndWaitsBeforeItAcknowledges) {
   join_roster();
+  ask_for_callee(ann, 1);
   now += 1min;
   start_process();
   disk.is_stalled = true;
@@ -224,6 +225,65 @@ TEST_F(WitnessTest, RestartedWitnessSyncsAndWaitsBeforeItAcknowledges) {
   disk.finish_write(now);
   EXPECT_EQ(send_fence(ann, 2)->fences(0).wait_ms(), witness_wait_ms);
   EXPECT_EQ(send_retirement()->retirement_wait_ms(), witness_wait_ms);
+}
+
+TEST_F(WitnessTest, RestartedWitnessWaitsOnlyForTheUsersOfItsRecentPermits) {
+  constexpr UserId carl{101};
+  join_roster();
+  ask_for_callee(carl, 1);
+  now += witness::witness_wait;
+  send_directive();
+  ask_for_callee(ann, 1);
+  // A second restart must not lose the marks of the first process.
+  for (const std::uint32_t login_epoch : {2, 3}) {
+    start_process();
+    EXPECT_EQ(send_fence(carl, login_epoch)->fences(0).wait_ms(), 0U);
+    EXPECT_EQ(send_fence(ann, login_epoch)->fences(0).wait_ms(), witness_wait_ms);
+    EXPECT_EQ(send_fence(bob, login_epoch)->fences(0).wait_ms(), witness_wait_ms);
+  }
+  now += witness::witness_wait;
+  send_directive();
+  start_process();
+  EXPECT_EQ(send_retirement()->retirement_wait_ms(), 0U);
+}
+
+TEST_F(WitnessTest, GrantWaitsOnlyUntilTheMarksOfItsUsersAreDurable) {
+  join_roster();
+  disk.is_stalled = true;
+  EXPECT_FALSE(ask_for_callee(ann, 1));
+  EXPECT_FALSE(ask_for_callee(ann, 1));
+  disk.finish_write(now);
+  EXPECT_EQ(sent.size(), 2U);
+  EXPECT_FALSE(ask_for_callee(UserId{101}, 1));
+  EXPECT_EQ(ask_for_callee(ann, 1), granted);
+}
+
+TEST_F(WitnessTest, WithoutTheDirectoryOnlyTheFirstGrantNeedsTheDisk) {
+  join_roster();
+  now += 1min;
+  ask_for_callee(ann, 1);
+  disk.is_stalled = true;
+  now += 1h;
+  EXPECT_EQ(ask_for_callee(UserId{101}, 1), granted);
+}
+
+TEST_F(WitnessTest, FloorsKeepTheirInstallationAndListVersionAcrossARestart) {
+  join_roster();
+  Directive directive = make_directive();
+  directory::add_floor(*directive.mutable_fences(), {ann, 2, /*installation_tag=*/7});
+  directory::add_floor(*directive.mutable_fences(), {.user = ann, .login_epoch = 3});
+  directory::add_floor(*directive.mutable_fences(), {bob, 1, 0, /*list_version=*/5});
+  send_directive(directive);
+  start_process();
+  const auto confirm = [&](std::uint32_t login_epoch, std::uint32_t installation_tag) {
+    return send_inquiry(make_confirmation({ann, make_epoch(login_epoch)}, 0, installation_tag))
+        ->verdict;
+  };
+  EXPECT_EQ(confirm(1, 8), taken_over);
+  EXPECT_EQ(confirm(1, 7), callee_superseded);
+  EXPECT_EQ(confirm(2, 8), callee_superseded);
+  EXPECT_EQ(ask_ring({ann, make_epoch(3)}, {bob, make_epoch(1)}, roster, 4), list_outdated);
+  EXPECT_EQ(ask_ring({ann, make_epoch(3)}, {bob, make_epoch(1)}, roster, 5), granted);
 }
 
 TEST_F(WitnessTest, AcknowledgementNamesTheLastFourParties) {
