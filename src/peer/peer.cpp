@@ -155,6 +155,7 @@ struct Peer::Components final : overlay::Listener,
   }
 
   void handle_notice_route_changed(TimePoint now, const overlay::NoticeRoute& route) override {
+    confirmer.handle_notice_route_changed(now, route);
     calls.handle_notice_route_changed(now, route);
     takeovers.handle_notice_route_changed(now, route);
   }

@@ -8,8 +8,9 @@ namespace {
 
 /// A distant directory grants a resume within this time, unless it must wait for a slot.
 constexpr Duration resume_overdue_delay = 700ms;
-/// If the link has only just come up, the first attachment overtakes the resume's answer.
-constexpr Duration attachment_delay = 200ms;
+/// The witnesses are asked if the directory's confirmation takes longer.
+constexpr Duration validation_overdue_delay = 500ms;
+constexpr auto validation_hedge_schedule = std::to_array<TransmissionStep>({{250ms}, {}});
 /// The list is stored by then, and a series of blocks shares one request.
 constexpr Duration block_confirmation_delay = 1s;
 constexpr Backoff retry_backoff{.initial = 1s, .maximum = 30s};
@@ -28,7 +29,7 @@ void TicketConfirmer::handle_change(TimePoint now, overlay::Change change) {
     failure_count_ = 0;
     request_time_ = no_deadline;
     overdue_time_ = now + resume_overdue_delay;
-    is_attached_ = is_shown_ = false;
+    is_attached_ = is_shown_ = has_asked_directory_ = false;
   }
   if (session == nullptr) {
     if (change == superseded && session_.get_unexplained_ticket() != nullptr) {
@@ -36,7 +37,7 @@ void TicketConfirmer::handle_change(TimePoint now, overlay::Change change) {
     }
   } else if (change == attachments_changed && !session_.is_session_reported()) {
     if (!std::exchange(is_attached_, session_.is_attached_before_grant()) && is_attached_) {
-      request_time_ = std::max(overdue_time_, now + attachment_delay);
+      request_time_ = std::max(overdue_time_, now);
     }
   } else if ((change == signed_in || change == session_resumed) && session_.has_grant() &&
              session->is_resumed && !is_shown_) {
@@ -55,23 +56,22 @@ void TicketConfirmer::schedule_background_request(TimePoint now) {
 
 void TicketConfirmer::handle_timeout(TimePoint now) {
   request_time_ = no_deadline;
-  if (session_.get_session() == nullptr || session_.is_session_reported() ||
-      !session_.is_waiting_for_slot()) {
+  if (session_.get_session() == nullptr || session_.is_session_reported() || is_directory_silent_ ||
+      std::exchange(has_asked_directory_, true)) {
     ask_witnesses(now);
     return;
   }
-  // A read costs the directory far less than 31 signatures cost the pool.
+  // A read needs no sign-in slot, and costs the directory far less than 31 signatures cost the
+  // pool.
+  request_time_ = now + validation_overdue_delay;
   session_.validate_session(
-      now, std::nullopt, {urgent_schedule},
+      now, std::nullopt, {validation_hedge_schedule},
       [this, session_count = session_count_](TimePoint time, const Result<>& result) {
-        if (session_count != session_count_ || session_.is_session_reported()) {
-          return;
-        }
-        if (result) {
-          schedule_background_request(time);
+        if (result && session_count == session_count_ && !session_.is_session_reported()) {
+          if (!is_shown_) {
+            schedule_background_request(time);
+          }
           session_.handle_confirmation(time);
-        } else {
-          ask_witnesses(time);
         }
       });
 }

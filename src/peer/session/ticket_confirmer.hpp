@@ -8,7 +8,7 @@ namespace cedarline::peer {
 /// Shows the witnesses the ticket of a resumed or restored session. They then refuse the device's
 /// earlier processes, and their answer confirms a session whose resume is overdue. After a block
 /// they learn the list's version, so that a rolled-back state directory cannot forget it.
-/// While the resume only waits for its slot, the directory confirms the session instead.
+/// Unless the directory is known to be silent, it is asked for that confirmation first.
 /// If a restored session has ended for a newer one, they say whether that is another device's.
 class TicketConfirmer final : public overlay::Component {
  public:
@@ -22,6 +22,9 @@ class TicketConfirmer final : public overlay::Component {
         get_list_version_(std::move(get_list_version)) {}
 
   void handle_change(TimePoint now, overlay::Change change) override;
+  void handle_notice_route_changed(TimePoint /*now*/, const overlay::NoticeRoute& route) override {
+    is_directory_silent_ = route.state == overlay::NoticeRoute::State::directory_silent;
+  }
   void handle_timeout(TimePoint now) override;
   TimePoint poll_timeout() const override { return request_time_; }
 
@@ -41,6 +44,8 @@ class TicketConfirmer final : public overlay::Component {
   std::uint32_t session_count_ = 0;
   std::uint16_t failure_count_ = 0;
   bool is_attached_ = false;
+  bool is_directory_silent_ = false;
+  bool has_asked_directory_ = false;
   /// The WitnessService has this session's ticket, and repeats it by itself.
   bool is_shown_ = false;
 };

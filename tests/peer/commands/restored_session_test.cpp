@@ -49,6 +49,17 @@ class RestoredSessionTest : public testing::Test, public CommandWorld {
     return dial.call_id;
   }
 
+  /// Only a granted session can read the account.
+  static bool has_grant(WholePeer& peer) { return !peer.run_command({get_profile}).error; }
+
+  bool wait_for_grant(WholePeer& peer, Duration timeout = 40s) {
+    const TimePoint deadline = network.now + timeout;
+    while (!has_grant(peer) && network.now <= deadline) {
+      network.run_for(100ms);
+    }
+    return network.now <= deadline;
+  }
+
   static std::vector<ErrorCode> list_final_refusals(const WholePeer& peer) {
     std::vector<ErrorCode> codes;
     for (const Event& event : peer.events) {
@@ -86,14 +97,24 @@ TEST_F(RestoredSessionTest, AttachesWithoutTheDirectoryButReportsNoSignIn) {
   EXPECT_EQ(ann->get_status().epoch, make_epoch(1, 1));
 }
 
+TEST_F(RestoredSessionTest, DirectoryConfirmsASessionWhoseResumeIsOverdue) {
+  drop_resumes();
+  restart_peer(*ann);
+  EXPECT_TRUE(wait_until_signed_in(*ann, 1s));
+  EXPECT_FALSE(has_grant(*ann));
+  network.filter = nullptr;
+  EXPECT_TRUE(wait_for_grant(*ann));
+  EXPECT_EQ(ann->count_events(EventKind::signed_in), 2);
+}
+
 TEST_F(RestoredSessionTest, CallBetweenUnresumedDevicesRingsAndOutlastsTheirResumes) {
   drop_resumes();
   restart_peer(*ann);
   restart_peer(*bob);
   connect_call(*ann, *bob, "bob");
-  EXPECT_FALSE(ann->get_status().is_signed_in || bob->get_status().is_signed_in);
+  EXPECT_FALSE(has_grant(*ann) || has_grant(*bob));
   network.filter = nullptr;
-  ASSERT_TRUE(wait_until_signed_in(*ann, 40s) && wait_until_signed_in(*bob, 40s));
+  ASSERT_TRUE(wait_for_grant(*ann) && wait_for_grant(*bob));
   network.run_for(90s);
   EXPECT_EQ(ann->count_events(EventKind::call_connected), 1);
   EXPECT_EQ(ann->count_events(EventKind::call_ended) + bob->count_events(EventKind::call_ended), 0);
@@ -105,7 +126,7 @@ TEST_F(RestoredSessionTest, PermitsOfARingDoNotPostponeTheGrant) {
   ASSERT_EQ(get_outcome(ann->run_command({call, "bob"})), ok);
   network.filter = nullptr;
   bob->restore_route();
-  EXPECT_TRUE(wait_until_signed_in(*bob, 2 * reply_deadline));
+  EXPECT_TRUE(wait_for_grant(*bob, 2 * reply_deadline));
   EXPECT_EQ(bob->count_events(EventKind::call_ended), 0);
 }
 
@@ -114,7 +135,7 @@ TEST_F(RestoredSessionTest, TakeoverAfterTheResumeReachesTheOtherEndOfAnEarlierC
   restart_peer(*ann);
   connect_call(*ann, *bob, "bob");
   network.filter = nullptr;
-  ASSERT_TRUE(wait_until_signed_in(*ann, 40s));
+  ASSERT_TRUE(wait_for_grant(*ann));
   ann->kill_process();
   add_user("ann").kill_process();
   network.run_for(reply_deadline);

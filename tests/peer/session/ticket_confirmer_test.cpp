@@ -22,6 +22,8 @@ class TicketConfirmerTest : public testing::Test,
     device_.restart_process();
     confirmer_.emplace(cluster.random, device_.get_session(),
                        static_cast<overlay::WitnessService&>(*this), [] { return 1; });
+    confirmer_->handle_notice_route_changed(network.now,
+                                            {overlay::NoticeRoute::State::directory_silent});
     run_for(50ms);
     device_.get_session().set_attachments({{0x0c000001, 5000}});
     device_.changes.push_back(Change::attachments_changed);
