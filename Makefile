@@ -20,11 +20,11 @@ demo: all
 	$(CEDARLINE) storm scenarios/demo.toml --out build/demo
 
 install: configure
-	cmake --build build/release --target programs cedarline_shared
+	cmake --build build/release --target programs cedarline_shared cedarline_c_shared
 	cmake --install build/release --prefix "$(PREFIX)"
 
 package: configure
-	cmake --build build/release --target programs cedarline_shared
+	cmake --build build/release --target programs cedarline_shared cedarline_c_shared
 	rm -rf build/package
 	cpack --config build/release/CPackConfig.cmake -B build/package
 

@@ -124,7 +124,8 @@ def test_dependencies_can_be_installed(package_directory: Path) -> None:
         ["apt-get", "install", "--simulate", "--reinstall", *package_directory.glob("*.deb")],
         text=True)
     assert {"cedarline", "cedarline-client", "cedarline-directory", "cedarline-harness",
-            "cedarline-sip-gateway", "libcedarline0.3", "libcedarline-c1", "libcedarline-dev"} <= set(
+            "cedarline-sip-gateway", "libcedarline0.3", "libcedarline-c1",
+            "libcedarline-dev"} <= set(
         re.findall(r"^Inst (\S+)", output, re.MULTILINE))
 
 
