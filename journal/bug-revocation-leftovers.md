@@ -1,14 +1,15 @@
 # What outlives a revocation or a deletion
 
-A tester (a model) found these on real processes. Each has an expected failure in `tests/e2e/test_administration.py`.
+A tester (a model) found these on real processes. Each has a test in `tests/e2e/test_administration.py`.
 
-## A token from just before a revocation
+## A token from just before a revocation (fixed)
 
-A revocation stores its second, and a JSON Web Token is refused if its `iat` is earlier. A token that was signed in the same second, or with an `iat`
+A revocation stores its second, and a JSON Web Token was refused only if its `iat` was earlier. A token that was signed in the same second, or with an `iat`
 30 s ahead, still signed in after `sign-out`, after `suspend-account` and `reinstate-account`, and after `delete-account`.
 
-It is open because the directory cannot tell such a token from a new one. Refusing the same second breaks a `sign_in` with a new token right
-after `reset_password`, and refusing the tolerated skew locks the user out for 60 s.
+The directory cannot tell such a token from a new one. Refusing the same second breaks a `sign_in` with a new token right
+after `reset_password`, and refusing the tolerated skew locks the user out for 60 s. The lockout was chosen, because it fails to the safe side, and after a reset
+the user has the new password. Tolerating only 5 s would shorten it, but refuse every token of a service whose clock is further ahead.
 
 ## Cached lists on other devices
 
@@ -18,7 +19,7 @@ earlier devices, both stay. The name's next account uses neither: its list versi
 It is open because a notice does not say why a session has ended. Erasing the cache at every `superseded` would also drop the unconfirmed
 blocks and removals of an account that still exists.
 
-## Leading zeros
+## Leading zeros (fixed)
 
-`read-audit-log --from 010` starts at record 8, and `--from 08` is refused: CLI11 converts integers with base 0. The fix belongs in one place for
-every numeric option, and has not been written.
+`read-audit-log --from 010` started at record 8, and `--from 08` was refused: CLI11 converts integers with base 0. `run_program` now removes
+leading zeros from every integer option.

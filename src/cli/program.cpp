@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cctype>
 #include <csignal>
 #include <cstdio>
 #include <cstdlib>
@@ -33,11 +34,32 @@ void reserve_standard_descriptors() {
 [[gnu::section(".preinit_array"), gnu::used]] constexpr auto descriptor_initializer =
     &reserve_standard_descriptors;
 
+/// CLI11 converts integers with base 0, and so would read 010 as 8.
+void make_integers_decimal(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    if (const std::string type = option->get_type_name();
+        type.starts_with("INT") || type.starts_with("UINT")) {
+      option->transform([](std::string text) {
+        const std::size_t start = text.starts_with('-') || text.starts_with('+') ? 1 : 0;
+        while (text.size() > start + 1 && text[start] == '0' &&
+               std::isdigit(static_cast<unsigned char>(text[start + 1])) != 0) {
+          text.erase(start, 1);
+        }
+        return text;
+      });
+    }
+  }
+  for (CLI::App* subcommand : command.get_subcommands({})) {
+    make_integers_decimal(*subcommand);
+  }
+}
+
 int run_command_line(int argument_count, char** arguments, const CommandAdder& add_commands) {
   CLI::App app("Cedarline's sign-in and call-setup network", "cedarline");
   app.set_version_flag("--version", CEDARLINE_VERSION);
   app.require_subcommand(1);
   add_commands(app);
+  make_integers_decimal(app);
   try {
     app.parse(argument_count, arguments);
   } catch (const CLI::RuntimeError& error) {

@@ -119,7 +119,6 @@ def test_tokens_work_once_in_json_and_in_the_console(
     admin.run_command("set-sign-up", "open")
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-revocation-leftovers.md")
 def test_sign_out_voids_a_token_of_a_service_whose_clock_is_ahead(
         network: Network, admin: Admin, tmp_path: Path) -> None:
     peer = start_user(network, "kay")
@@ -139,9 +138,11 @@ def test_operators_deletion_erases_the_devices_lists(network: Network, admin: Ad
     assert not (network.directory / "lea/contacts").exists()
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-revocation-leftovers.md")
 def test_number_with_a_leading_zero_is_decimal(admin: Admin) -> None:
-    assert admin.run_program("read-audit-log", "--count", "08").returncode == 0
+    for _ in range(10):
+        admin.run_command("set-sign-up", "open")
+    records = admin.run_command("read-audit-log", "--from", "010", "--count", "08")["records"]
+    assert records[0]["number"] == 10
 
 
 def test_banned_supernode_stops_serving(network: Network, admin: Admin) -> None:

@@ -2,7 +2,10 @@
 
 #include <algorithm>
 
+#include <fmt/format.h>
+
 #include "crypto/user_name.hpp"
+#include "directory/core/host_services.hpp"
 #include "wire/protobuf.hpp"
 
 namespace cedarline::directory {
@@ -45,8 +48,12 @@ Result<> check_token(const proto::TokenState& tokens, const proto::TokenUse& use
   if (use.identity().expiry_time() <= tokens.forgotten_token_expiry()) {
     return make_token_error("the token may have been used");
   }
-  if (use.identity().issue_time() < tokens.revocation_time()) {
-    return make_token_error("the token is from before the user's access was last revoked");
+  // A service whose clock is ahead may have signed such a token before the revocation.
+  if (tokens.revocation_time() != 0 &&
+      use.identity().issue_time() <= tokens.revocation_time() + identity_clock_skew_max.count()) {
+    return make_token_error(
+        fmt::format("the token's iat must be over {} s after the user's access was last revoked",
+                    identity_clock_skew_max.count()));
   }
   return {};
 }
@@ -92,9 +99,11 @@ PasswordVerifier read_verifier(const std::string& field) {
 
 Result<> check_token_use(const std::optional<Account>& record, const proto::TokenUse& use) {
   const bool exists = record && !record->attributes.is_deleted();
+  const bool is_suspended = exists && record->attributes.is_suspended();
+  // The identity service vouches for its token's holder, who may learn of a suspension at once.
   if (Result<> result = check_token(
           record ? record->attributes.tokens() : proto::TokenState::default_instance(), use);
-      !result) {
+      !result && !(is_suspended && use.has_identity())) {
     return result;
   }
   // Another name may have the same id.
@@ -104,7 +113,7 @@ Result<> check_token_use(const std::optional<Account>& record, const proto::Toke
   if (!exists && use.purpose() == proto::RESET_PASSWORD) {
     return make_error(ErrorCode::unknown_user, {});
   }
-  if (exists && record->attributes.is_suspended()) {
+  if (is_suspended) {
     return make_error(ErrorCode::account_suspended, {});
   }
   return {};

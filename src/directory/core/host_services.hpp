@@ -1,12 +1,16 @@
 // What the directory's state machine needs of its host for tokens and the audit log.
 #pragma once
 
+#include <chrono>
 #include <functional>
 
 #include "base/result.hpp"
 #include "protocol/directory/admin.pb.h"
 
 namespace cedarline::directory {
+
+/// How far the clock of an identity service may be ahead of the replicas'.
+inline constexpr std::chrono::seconds identity_clock_skew_max{60};
 
 /// Of a JSON Web Token that an identity key has signed. Times are in Unix seconds.
 struct IdentityClaims {

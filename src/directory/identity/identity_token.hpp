@@ -8,7 +8,6 @@ namespace cedarline::directory {
 /// The used tokens of an account are remembered by their expiry, so that must be near.
 inline constexpr std::chrono::seconds identity_token_lifetime_max = std::chrono::hours(24);
 /// How far the identity service's clock may be ahead of a replica's.
-inline constexpr std::chrono::seconds identity_clock_skew_max = 60s;
 
 /// Returns a key with the `public_key` of `pem`, which is a public key or a certificate. An empty
 /// `algorithm` selects the usual one of that key. Fails if the two do not fit each other.

@@ -154,6 +154,9 @@ TEST_F(TokenTest, NoTokenFromBeforeADeletionOpensTheNextAccountOfTheName) {
   for (const std::string& token : {used, unused, issued}) {
     EXPECT_EQ(run_command(make_token_sign_in("ann", token)), invalid_token);
   }
+  // It could be an earlier token of a service whose clock is ahead.
+  EXPECT_EQ(run_command(make_token_sign_in("ann", sign_token("ann"))), invalid_token);
+  network.run_for(61s);
   EXPECT_EQ(run_command(make_token_sign_in("ann", sign_token("ann"))), std::nullopt);
 }
 
