@@ -43,6 +43,7 @@ enum class Consistency : std::uint8_t { linearizable, serializable };
 
 /// The revision of an etcd cluster before its first write.
 inline constexpr std::uint64_t empty_revision = 1;
+inline constexpr std::uint64_t quota_size = std::uint64_t{8} << 30;
 
 /// A thread-safe connection to the local member. Each method but append_entry blocks, and throws
 /// rpc::RpcError. Reading a corrupt entry throws DamagedLogError.
@@ -66,6 +67,9 @@ class MemberClient {
   virtual void watch_entries(std::uint64_t after_revision, const std::stop_token& stop_token,
                              const std::function<void(EntryBatch)>& deliver_batch) = 0;
   virtual void trim_log(std::uint64_t revision) = 0;
+  /// Delivers a consistent copy of the database file, followed by its SHA-256 hash.
+  virtual void read_database(Duration timeout, const std::stop_token& stop_token,
+                             const std::function<void(std::string_view)>& deliver_chunk) = 0;
 
   /// A later list_members is at least as current.
   virtual ConfigurationRecord read_configuration(Consistency consistency) = 0;
@@ -81,5 +85,7 @@ class MemberClient {
   /// The local member must be the leader. The transfer may continue after `timeout`.
   virtual void transfer_leadership(std::uint64_t member_id, Duration timeout) = 0;
 };
+
+std::shared_ptr<MemberClient> connect_to_member(const std::string& socket_path);
 
 }  // namespace cedarline::directory::etcd

@@ -1,6 +1,7 @@
 #include "directory/etcd/member_process.hpp"
 
 #include <fcntl.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/stat.h>
 #include <sys/wait.h>
@@ -8,10 +9,11 @@
 #include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
-#include "directory/etcd/installed_version.hpp"
+#include "base/result.hpp"
 #include "directory/etcd/peer_url.hpp"
 #include "directory/recovery/election_timeout.hpp"
 #include "runtime/clock.hpp"
+#include "runtime/files.hpp"
 
 namespace cedarline::directory::etcd {
 namespace {
@@ -30,6 +32,30 @@ static_assert(10 * timer_slack < recovery::election_timeout_min / heartbeats_per
 /// Each thread adds wake-ups, but with only one, entries wait for Go's garbage collector.
 constexpr std::uint32_t thread_count_max = 4;
 constexpr Duration socket_creation_timeout = 1s;
+/// Covers restoring the largest seed.
+constexpr Duration command_timeout = 5min;
+
+using Version = std::array<unsigned, 3>;
+/// The oldest release of each supported series. They are those of Debian 12 and 13.
+constexpr std::array<Version, 2> oldest_versions{{{3, 4, 23}, {3, 5, 16}}};
+
+/// Returns false if the program fails.
+bool check_version(const Host& host, const std::string& program, const std::string& argument) {
+  const auto [has_succeeded, output] = host.run_command({program, argument});
+  const std::string line = output.substr(0, output.find('\n'));
+  Version version{};
+  std::sscanf(line.c_str(), "%*[^:]: %4u.%4u.%4u", version.data(), &version[1], &version[2]);
+  if (has_succeeded && std::ranges::none_of(oldest_versions, [&](const Version& oldest) {
+        return version >= oldest && version < Version{oldest[0], oldest[1] + 1};
+      })) {
+    throw InputError(fmt::format(
+        "`{0} {1}` prints \"{2}\", but a replica supports only etcd 3.4 from {3} and 3.5 from {4}: "
+        "put such a {0} first in PATH",
+        program, argument, line, fmt::join(oldest_versions[0], "."),
+        fmt::join(oldest_versions[1], ".")));
+  }
+  return has_succeeded;
+}
 
 std::vector<std::string> make_common_command(const Host& host, const fs::path& data_directory,
                                              const std::string& client_socket_name) {
@@ -65,7 +91,8 @@ Host::Host(std::uint32_t replica_index, fs::path socket_directory, rpc::TlsFiles
       fchmod(socket_directory_descriptor_.get(), S_IRWXU) != 0) {
     runtime::throw_system_error(socket_directory_.string());
   }
-  check_installed_versions();
+  check_version(*this, "etcd", "--version");
+  check_version(*this, "etcdctl", "version");
 }
 
 std::string Host::get_socket_path(const std::string& socket_name) const {
@@ -88,6 +115,15 @@ runtime::ProcessOptions Host::make_process_options(const std::vector<std::string
       .log_file = log_pipe_.get_path()};
   options.command.insert(options.command.end(), command.begin(), command.end());
   return options;
+}
+
+std::pair<bool, std::string> Host::run_command(const std::vector<std::string>& command) const {
+  // Not on a disk, whose failure it may have to report.
+  const runtime::Descriptor output(memfd_create("output", MFD_CLOEXEC));
+  runtime::ProcessOptions options = make_process_options(command);
+  options.log_file = fmt::format("/proc/self/fd/{}", output.get());
+  const bool has_succeeded = runtime::ChildProcess(options).wait_for_exit(command_timeout) == 0;
+  return {has_succeeded, runtime::read_file(options.log_file).value_or("")};
 }
 
 Address get_member_address(const Address& peer_address, std::uint32_t slot) {
@@ -122,7 +158,10 @@ std::unique_ptr<MemberProcess> MemberProcess::start_clustered(
 
 MemberProcess::MemberProcess(const Host& host, const fs::path& data_directory,
                              const std::vector<std::string>& flags) {
-  check_server_version();
+  // etcd may have been upgraded under the running replica.
+  if (!check_version(host, "etcd", "--version")) {
+    throw std::runtime_error("`etcd --version` fails, so the version of etcd is unknown");
+  }
   const std::string client_socket_name = host.replace_client_socket();
   const std::string socket_path = host.get_socket_path(client_socket_name);
   fs::remove(socket_path);
@@ -137,10 +176,15 @@ MemberProcess::MemberProcess(const Host& host, const fs::path& data_directory,
   while (!fs::exists(socket_path) && runtime::read_boot_clock() < deadline &&
          !process_->wait_for_exit(2ms)) {
   }
-  client_ = std::make_shared<Client>(rpc::create_local_channel(socket_path));
+  client_ = connect_to_member(socket_path);
 }
 
-void MemberProcess::pause_process() {
+void MemberProcess::run_while_paused(const std::function<void()>& task, bool waits) {
+  const auto lock =
+      waits ? std::unique_lock(pause_mutex_) : std::unique_lock(pause_mutex_, std::try_to_lock);
+  if (!lock) {
+    return;
+  }
   // The signal is repeated, because a SIGCONT to the process group cancels it.
   siginfo_t state{};
   do {
@@ -148,8 +192,8 @@ void MemberProcess::pause_process() {
   } while (!process_->wait_for_exit(1ms) &&
            waitid(P_PID, process_->get_pid(), &state, WSTOPPED | WNOHANG | WNOWAIT) == 0 &&
            state.si_pid == 0);
+  const absl::Cleanup resume_process = [&] { process_->send_signal(SIGCONT); };
+  task();
 }
-
-void MemberProcess::resume_process() { process_->send_signal(SIGCONT); }
 
 }  // namespace cedarline::directory::etcd

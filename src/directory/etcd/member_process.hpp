@@ -2,9 +2,10 @@
 
 #include <filesystem>
 #include <memory>
+#include <mutex>
 
 #include "base/address.hpp"
-#include "directory/etcd/client.hpp"
+#include "directory/etcd/member_client.hpp"
 #include "runtime/log_output.hpp"
 #include "runtime/process.hpp"
 
@@ -32,6 +33,8 @@ class Host {
   /// and proxy variables of this process. The child stays in the process group, and dies with the
   /// calling thread.
   runtime::ProcessOptions make_process_options(const std::vector<std::string>& command) const;
+  /// Runs it to its end. Returns whether it succeeded, and all that it printed.
+  std::pair<bool, std::string> run_command(const std::vector<std::string>& command) const;
 
  private:
   std::uint32_t replica_index_;
@@ -64,16 +67,17 @@ class MemberProcess {
   MemberProcess(const Host& host, const std::filesystem::path& data_directory,
                 const std::vector<std::string>& flags);
 
-  const std::shared_ptr<Client>& get_client() const { return client_; }
+  const std::shared_ptr<MemberClient>& get_client() const { return client_; }
   std::optional<int> wait_for_exit(Duration timeout) { return process_->wait_for_exit(timeout); }
 
-  /// Returns once every thread has stopped, or the process has exited.
-  void pause_process();
-  void resume_process();
+  /// Runs `task` while every thread of the process is stopped. If another caller has paused it,
+  /// this one either `waits` or does nothing.
+  void run_while_paused(const std::function<void()>& task, bool waits = true);
 
  private:
   std::optional<runtime::ChildProcess> process_;
-  std::shared_ptr<Client> client_;
+  std::shared_ptr<MemberClient> client_;
+  std::mutex pause_mutex_;
 };
 
 }  // namespace cedarline::directory::etcd

@@ -15,8 +15,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-/// Covers reading and writing a log of log_size_max.
-constexpr Duration restore_timeout = 5min;
 constexpr std::size_t hash_block_size = std::size_t{64} * 1024;
 
 static_assert(first_write_revision == empty_revision + 1);
@@ -75,13 +73,8 @@ void restore_seed(const Host& host, const fs::path& seed_file, const fs::path& o
   command.insert(command.begin(), {"etcdctl", "snapshot", "restore", seed_file.string(),
                                    "--data-dir=" + output_directory.string(),
                                    fmt::format("--initial-cluster-token={:x}", generation_id)});
-  runtime::ProcessOptions options = host.make_process_options(command);
-  // Not in data_dir, whose failure it may have to report.
-  options.log_file = host.get_socket_path("restore.output");
-  fs::remove(options.log_file);
-  if (runtime::ChildProcess(options).wait_for_exit(restore_timeout) != 0) {
-    const std::string message =
-        "etcdctl snapshot restore failed: " + runtime::read_file(options.log_file).value_or("");
+  if (const auto [has_succeeded, output] = host.run_command(command); !has_succeeded) {
+    const std::string message = "etcdctl snapshot restore failed: " + output;
     check_log(message.find("sha256") == std::string::npos &&
                   message.find("missing hash") == std::string::npos,
               message.c_str());

@@ -373,9 +373,8 @@ tl::expected<FormationPlan, Obstacle> plan_formation(const ClusterView& view) {
   plan.source_offer = std::move(source->offer);
   assign_numbers(plan, offers);
   if (is_forced) {
-    const std::uint32_t replica_count = own_offer.operator_override().replica_count();
-    plan.configuration = make_full_configuration(
-        plan.generation_number, replica_count != 0 ? replica_count : view.get_replica_count());
+    plan.configuration = make_full_configuration(plan.generation_number,
+                                                 own_offer.operator_override().replica_count());
     plan.configuration.set_needs_all_participants(
         Quorum::from_configuration(plan.configuration).get_missing_count_max() > 0);
   }

@@ -83,7 +83,6 @@ void PeerResolver::rotate_addresses(TimePoint now, const std::string& host, bool
 
 void PeerResolver::apply_addresses() {
   state_.set_peer_addresses(list_dialled_addresses(addresses_));
-  forwarder_.close_outdated_connections();
 }
 
 }  // namespace cedarline::directory

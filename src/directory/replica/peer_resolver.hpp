@@ -3,7 +3,7 @@
 #include <netinet/in.h>
 
 #include "directory/replica/replica_config.hpp"
-#include "directory/supervisor/peer_forwarder.hpp"
+#include "directory/supervisor/replica_state.hpp"
 #include "runtime/host_resolver.hpp"
 
 namespace cedarline::directory {
@@ -14,8 +14,8 @@ std::vector<Address> list_dialled_addresses(std::span<const config::NamedAddress
 /// Gives a replica the addresses of the others. One whose name does not resolve is unreachable.
 class PeerResolver {
  public:
-  PeerResolver(runtime::EventLoop& loop, ReplicaState& state, PeerForwarder& forwarder)
-      : state_(state), forwarder_(forwarder), resolver_(loop, AF_INET, [] {}) {}
+  PeerResolver(runtime::EventLoop& loop, ReplicaState& state)
+      : state_(state), resolver_(loop, AF_INET, [] {}) {}
 
   /// Any thread may call it.
   void set_addresses(std::vector<config::NamedAddress> addresses);
@@ -29,7 +29,6 @@ class PeerResolver {
   void apply_addresses();
 
   ReplicaState& state_;
-  PeerForwarder& forwarder_;
   runtime::HostResolver resolver_;
   std::mutex mutex_;
   std::vector<config::NamedAddress> addresses_;

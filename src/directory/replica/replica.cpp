@@ -73,7 +73,7 @@ class Replica {
         runtime_directory_(config.runtime_directory),
         state_(make_supervisor_options(config, runtime_directory_)),
         forwarder_(state_),
-        peer_resolver_(loop, state_, forwarder_),
+        peer_resolver_(loop, state_),
         monitoring_server_(config.health_listen_address, state_, service_),
         member_io_(create_system_member_io(state_)),
         member_supervisor_(state_, *member_io_, state_.options.log_retention_size),
@@ -88,8 +88,9 @@ class Replica {
     service_.reported_keys = stored_key_reports_.list_reports(state_.network_id);
     peer_resolver_.set_addresses(config.peer_addresses);
     clean_up_disk();
-    control_server_.emplace(state_, std::bind_front(&Replica::handle_resize, this),
-                            std::bind_front(commit_suspension, std::ref(service_)));
+    control_server_.emplace(
+        state_, ControlServer::Handlers{std::bind_front(&Replica::handle_resize, this),
+                                        std::bind_front(commit_suspension, std::ref(service_))});
     save_file_copies(config);
     log_event("replica_started", {{"replica", config.index}});
     maintenance_timer_.set_deadline(runtime::read_boot_clock());

@@ -32,11 +32,8 @@ Status run_handler(const Handler& handler) {
 
 class ControlService final : public rpc::ControlV1::Service {
  public:
-  ControlService(ReplicaState& state, ControlServer::ResizeHandler handle_resize,
-                 ControlServer::SuspensionHandler handle_suspension)
-      : state_(state),
-        handle_resize_(std::move(handle_resize)),
-        handle_suspension_(std::move(handle_suspension)) {}
+  ControlService(ReplicaState& state, ControlServer::Handlers handlers)
+      : state_(state), handlers_(std::move(handlers)) {}
 
   Status GetStatus(ServerContext*, const rpc::StatusRequest* request,
                    recovery::ReplicaStatus* response) override {
@@ -99,8 +96,6 @@ class ControlService final : public rpc::ControlV1::Service {
     return run_handler([&] {
       require_condition(!recovery::is_excluded(*request, state_.options.replica_index),
                         "the override excludes this replica");
-      require_condition(request->history_number() != 0,
-                        "the override has no history_number: upgrade `cedarline recover`");
       const recovery::ClusterView view = state_.get_view();
       require_condition(recovery::list_active_voters(view).empty(), "the directory has a quorum");
       if (const auto index = recovery::find_unlisted_member(view)) {
@@ -112,12 +107,12 @@ class ControlService final : public rpc::ControlV1::Service {
   }
 
   Status Resize(ServerContext*, const rpc::ResizeRequest* request, rpc::Empty*) override {
-    return run_handler([&] { handle_resize_(*request); });
+    return run_handler([&] { handlers_.handle_resize(*request); });
   }
 
   Status SuspendService(ServerContext*, const rpc::SuspendServiceRequest* request,
                         rpc::Empty*) override {
-    return run_handler([&] { handle_suspension_(request->is_suspended()); });
+    return run_handler([&] { handlers_.handle_suspension(request->is_suspended()); });
   }
 
   Status AppendBatches(ServerContext*, grpc::ServerReader<rpc::ScheduledBatch>* stream,
@@ -130,16 +125,13 @@ class ControlService final : public rpc::ControlV1::Service {
 
  private:
   ReplicaState& state_;
-  ControlServer::ResizeHandler handle_resize_;
-  ControlServer::SuspensionHandler handle_suspension_;
+  ControlServer::Handlers handlers_;
 };
 
 }  // namespace
 
-ControlServer::ControlServer(ReplicaState& state, ResizeHandler handle_resize,
-                             SuspensionHandler handle_suspension)
-    : service_(std::make_unique<ControlService>(state, std::move(handle_resize),
-                                                std::move(handle_suspension))) {
+ControlServer::ControlServer(ReplicaState& state, Handlers handlers)
+    : service_(std::make_unique<ControlService>(state, std::move(handlers))) {
   grpc::ServerBuilder builder;
   acceptor_ = builder.experimental().AddExternalConnectionAcceptor(
       grpc::ServerBuilder::experimental_type::ExternalConnectionType::FROM_FD,

@@ -15,12 +15,13 @@ namespace cedarline::directory {
 class ControlServer {
  public:
   /// Each is called on any thread, and may throw.
-  using ResizeHandler = std::function<void(const rpc::ResizeRequest&)>;
-  using SuspensionHandler = std::function<void(bool is_suspended)>;
+  struct Handlers {
+    std::function<void(const rpc::ResizeRequest&)> handle_resize;
+    std::function<void(bool is_suspended)> handle_suspension;
+  };
 
   /// Throws InputError if the address cannot be bound.
-  ControlServer(ReplicaState& state, ResizeHandler handle_resize,
-                SuspensionHandler handle_suspension);
+  ControlServer(ReplicaState& state, Handlers handlers);
   ~ControlServer();
 
  private:

@@ -21,9 +21,6 @@ constexpr int pause_ratio_min = 10;
 /// Added to twice the time that the paced copy of the database should take.
 constexpr Duration copy_timeout_min = 3s;
 
-/// The scrub and the member's thread would otherwise resume the process for each other.
-std::mutex pause_mutex;
-
 /// A damaged database can make etcd hang, and makes each learner that gets a copy of it fail.
 bool has_damage_symptom(const recovery::ClusterView& view) {
   const recovery::MemberStatus& own = view.get_own_status().member();
@@ -42,19 +39,10 @@ void verify_files(const fs::path& log_path, const etcd::ReadOptions& options) {
 }  // namespace
 
 void verify_paused_member(etcd::MemberProcess& process, const fs::path& log_path) {
-  const std::scoped_lock lock(pause_mutex);
-  process.pause_process();
-  const absl::Cleanup resume_process = [&] { process.resume_process(); };
-  etcd::verify_pending_snapshots(log_path);
-  verify_files(log_path, {});
-}
-
-void pause_member(etcd::MemberProcess& process, Duration duration) {
-  if (const std::unique_lock lock(pause_mutex, std::try_to_lock); lock) {
-    process.pause_process();
-    std::this_thread::sleep_for(duration);
-    process.resume_process();
-  }
+  process.run_while_paused([&] {
+    etcd::verify_pending_snapshots(log_path);
+    verify_files(log_path, {});
+  });
 }
 
 LogScrubber::LogScrubber(ReplicaState& state, etcd::MemberProcess& process)

@@ -9,9 +9,6 @@ namespace cedarline::directory {
 /// Pauses `process` while it reads the files in `log_path`. Throws etcd::DamagedLogError.
 void verify_paused_member(etcd::MemberProcess& process, const std::filesystem::path& log_path);
 
-/// Does nothing while verify_paused_member has paused `process`.
-void pause_member(etcd::MemberProcess& process, Duration duration);
-
 /// Periodically verifies, on its own thread, that a voter's files could seed a generation.
 class LogScrubber {
  public:

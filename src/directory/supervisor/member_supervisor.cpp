@@ -81,19 +81,236 @@ bool is_active_voter(const std::optional<etcd::Status>& status) {
   return status && status->leader_id != 0 && !status->is_learner;
 }
 
-}  // namespace
+/// Publishes the status of one running member, and runs its tasks.
+class MemberWatcher {
+  using Action = recovery::ElectionTimeoutPolicy::Action;
 
-struct MemberSupervisor::TaskState {
-  recovery::ElectionTimeoutPolicy timeout_policy;
-  recovery::ElectionTimeoutPolicy::Action timeout_action{};
-  recovery::AbsenceDetector absence_detector;
-  recovery::RemovalArbiter removal_arbiter;
-  recovery::LeaderTransferPolicy transfer_policy;
-  TimePoint next_maintenance_time;
-  bool is_newly_promoted = false;
-  bool is_log_verified = false;
-  std::uint32_t promotion_failure_count = 0;
+ public:
+  MemberWatcher(SupervisorState& state, MemberIo& io, std::uint64_t log_retention_size,
+                RunningMember& process, const MemberStart& start, Duration initial_rtt_max)
+      : state_(state),
+        io_(io),
+        log_retention_size_(log_retention_size),
+        process_(process),
+        learner_id_(start.learner_id),
+        member_(std::make_shared<VotingMember>(process.get_client(), start.generation)),
+        timeout_policy_(initial_rtt_max) {}
+
+  /// Returns why the member has to stop.
+  std::string watch_member(const std::stop_token& stop_token) {
+    recovery::MemberWatchdog watchdog;
+    TimePoint status_expiry_time{};
+    bool is_unresponsive = false;
+    while (!stop_token.stop_requested()) {
+      const TimePoint request_time = state_.read_clock();
+      state_.member_check_time = request_time;
+      const std::optional<etcd::Status> status = query_member();
+      // etcd takes its id from a peer's member list, where another member may have its address.
+      if (status && learner_id_ && status->member_id != *learner_id_) {
+        return "etcd has another member id than the admitted learner";
+      }
+      const TimePoint now = state_.read_clock();
+      if (status || now >= status_expiry_time) {
+        publish_status(status.value_or(etcd::Status()));
+        status_expiry_time = now + status_lifetime;
+        is_unresponsive = !status;
+      }
+      const recovery::ClusterView view = state_.get_view();
+      const std::uint64_t snapshot_size =
+          view.get_own_status().member().has_leader() ? 0 : process_.measure_incoming_snapshot();
+      state_.member_status.modify([&](recovery::MemberStatus& own) {
+        own.set_incoming_snapshot_size(snapshot_size);
+        own.set_has_short_election_timeout(timeout_policy_.is_timeout_short(view));
+        own.set_stall_share(transfer_policy_.record_status_request(request_time, now));
+        own.set_reachable_replicas(view.get_reachable_replicas().to_ulong());
+        own.set_relayed_replicas(view.get_relayed_replicas().to_ulong());
+      });
+
+      state_.set_polling_urgent(recovery::list_active_voters(view).empty());
+      if (const auto reason = watchdog.find_stop_reason(
+              now, view, state_.operator_override.load().value_or(recovery::Override()))) {
+        return *reason;
+      }
+      if (member_->is_damaged || (process_.has_damaged_files() &&
+                                  (is_unresponsive || has_quorum_without_own_member(view)))) {
+        return "its log is damaged";
+      }
+      // A hung etcd may still lead, and cannot be asked to transfer the leadership.
+      if (is_unresponsive && state_.is_blocked() && has_quorum_without_own_member(view)) {
+        return "its disk does not respond";
+      }
+      const Action timeout_action = timeout_policy_.choose_action(now, view);
+      if (timeout_action == Action::stop_member) {
+        return "its election timeout is too short for the round trips";
+      }
+      process_.verify_received_snapshot();
+      // A task could wait for a commit, during which the member would run without a pause.
+      const Duration pause = timeout_policy_.choose_pause(now, view);
+      if (pause > 0s) {
+        process_.pause_for(pause);
+      } else {
+        run_due_task(status, now, view, timeout_action);
+      }
+      const bool is_paused = pause > 0s || timeout_policy_.is_transfer_paused(now);
+      if (const auto exit_status = process_.wait_for_exit(
+              is_active_voter(status) && !is_paused ? status_interval : state_poll_interval)) {
+        return fmt::format("etcd exited with status {}", *exit_status);
+      }
+    }
+    return "the replica is shutting down";
+  }
+
+ private:
+  /// Runs at most one of promotion, leader transfer, maintenance and reconfiguration.
+  void run_due_task(const std::optional<etcd::Status>& status, TimePoint now,
+                    const recovery::ClusterView& view, Action timeout_action) try {
+    const recovery::ReplicaSet absent_replicas =
+        absence_detector_.detect_absent_replicas(now, view);
+    const auto transfer_leadership = [&](std::optional<std::uint64_t> successor_id) {
+      if (!successor_id) {
+        return;
+      }
+      log_event("leader_transfer_started");
+      const bool is_paused = timeout_policy_.begin_paused_transfer(now, view);
+      try {
+        client_.transfer_leadership(*successor_id,
+                                    is_paused ? transfer_start_timeout : transfer_timeout);
+      } catch (const rpc::RpcError& error) {
+        if (!is_paused || error.get_code() != grpc::DEADLINE_EXCEEDED) {
+          throw;
+        }
+      }
+    };
+    if (status && status->is_learner) {
+      if (!std::exchange(is_log_verified_, true)) {
+        process_.verify_received_log();
+      }
+      request_promotion(view);
+    } else if (const auto successor_id = transfer_policy_.choose_successor(now, view)) {
+      transfer_leadership(successor_id);
+    } else if (timeout_action == Action::transfer_leadership) {
+      transfer_leadership(draw_successor(io_, view));
+    } else if (is_active_voter(status) && now >= next_maintenance_time_) {
+      next_maintenance_time_ = now + maintenance_interval;
+      // A learner gets a copy of the leader's database, and only another leader removes this
+      // replica.
+      if (process_.has_damaged_files() || state_.is_blocked()) {
+        transfer_leadership(draw_successor(io_, view));
+      }
+      maintain_log(view);
+      if (is_newly_promoted_ || has_predecessor(client_, view.own_index)) {
+        remove_predecessors(*member_, view);
+        is_newly_promoted_ = false;
+      }
+    } else if (status && status->leader_id != 0 && status->leader_id == status->member_id) {
+      transfer_leadership(
+          advance_reconfiguration(now, *member_, view, absent_replicas, removal_arbiter_));
+    }
+  } catch (const rpc::RpcError& error) {
+    ++promotion_failure_count_;
+    log_failure(status && status->is_learner ? "promotion_failed" : "maintenance_failed",
+                error.what());
+  }
+
+  /// Also stores the member's configuration, so a replica never serves with an outdated one.
+  std::optional<etcd::Status> query_member() try {
+    const std::optional<etcd::Status> status = client_.query_status(status_timeout);
+    if (!status) {
+      return std::nullopt;
+    }
+    const recovery::Configuration configuration = read_applied_configuration(*member_);
+    recovery::Generation generation = state_.member_status.load().generation();
+    // A learner may not yet have applied the configuration with which it was admitted.
+    if (!recovery::is_older(configuration, generation.configuration())) {
+      state_.update_used_address_count(configuration);
+    }
+    if (recovery::is_older(generation.configuration(), configuration)) {
+      *generation.mutable_configuration() = configuration;
+      io_.write_log_generation(generation);
+      state_.member_status.modify([&](auto& own) { *own.mutable_generation() = generation; });
+      log_event("configuration_stored",
+                {{"replica_count", configuration.replica_count()},
+                 {"participants", recovery::list_indexes(configuration.participants())},
+                 {"initial_voters", recovery::list_indexes(configuration.initial_voters())}});
+    }
+    return status;
+  } catch (const rpc::RpcError&) {
+    return std::nullopt;
+  }
+
+  void publish_status(const etcd::Status& etcd_status) {
+    const bool is_voter = etcd_status.member_id != 0 && !etcd_status.is_learner;
+    const bool has_leader = etcd_status.leader_id != 0;
+    if (is_voter) {
+      state_.voting_member.store(member_);
+    }
+    if (has_leader) {
+      state_.operator_override.store(std::nullopt);
+    }
+    const std::uint32_t voter_count = is_voter && !has_leader ? try_count_voters(client_) : 0;
+    state_.member_status.modify([&](recovery::MemberStatus& status) {
+      status.set_voter_count(voter_count);
+      status.set_has_leader(has_leader);
+      status.set_is_leader(has_leader && etcd_status.leader_id == etcd_status.member_id);
+      status.set_is_forced(status.is_forced() && !has_leader);
+      if (is_voter) {
+        status.set_role(recovery::ROLE_VOTER);
+        status.set_member_id(etcd_status.member_id);
+        status.set_log_size(etcd_status.log_size);
+        status.set_activity("no quorum: electing a leader");
+      }
+    });
+  }
+
+  /// The learner answers, so it has caught up with the log. Each failure moves on to the next
+  /// voter.
+  void request_promotion(const recovery::ClusterView& view) {
+    const std::vector<std::uint32_t> voters = recovery::list_active_voters(view);
+    if (voters.empty() || !recovery::can_follow_log(view.get_own_status().store(),
+                                                    view.statuses[voters.front()]->member())) {
+      return;
+    }
+    rpc::PromoteRequest request;
+    request.set_member_id(view.get_own_status().member().member_id());
+    io_.request_promotion(voters[promotion_failure_count_ % voters.size()], request);
+  }
+
+  void maintain_log(const recovery::ClusterView& view) {
+    const recovery::MemberStatus& status = view.get_own_status().member();
+    const std::uint64_t base = member_->generation.revision_base();
+    const auto find_trimmed_revision = [&] {
+      return base + client_.find_trimmed_revision(std::max(status.trimmed_revision(), base) - base);
+    };
+    if (status.is_leader()) {
+      const std::uint64_t revision =
+          recovery::choose_trim_revision(view, count_voters(client_), log_retention_size_);
+      // etcd keeps the revision that it is told to compact to.
+      if (revision > find_trimmed_revision() + 1) {
+        client_.trim_log(revision - base);
+      }
+    }
+    const std::uint64_t trimmed_revision = find_trimmed_revision();
+    state_.member_status.modify([&](auto& own) { own.set_trimmed_revision(trimmed_revision); });
+  }
+
+  SupervisorState& state_;
+  MemberIo& io_;
+  const std::uint64_t log_retention_size_;
+  RunningMember& process_;
+  const std::optional<std::uint64_t> learner_id_;
+  const std::shared_ptr<VotingMember> member_;
+  etcd::MemberClient& client_ = *member_->client;
+  recovery::ElectionTimeoutPolicy timeout_policy_;
+  recovery::AbsenceDetector absence_detector_;
+  recovery::RemovalArbiter removal_arbiter_;
+  recovery::LeaderTransferPolicy transfer_policy_;
+  TimePoint next_maintenance_time_;
+  bool is_newly_promoted_ = learner_id_.has_value();
+  bool is_log_verified_ = false;
+  std::uint32_t promotion_failure_count_ = 0;
 };
+
+}  // namespace
 
 void MemberSupervisor::run_member(const std::stop_token& stop_token) {
   const absl::Cleanup withdraw_member = [&] {
@@ -112,220 +329,22 @@ void MemberSupervisor::run_member(const std::stop_token& stop_token) {
     status.set_activity(start->learner_id ? "catching up as a learner" : "electing a leader");
     *status.mutable_generation() = start->generation;
   });
+  const Duration rtt_max = state_.get_view().rtt_max;
   log_event("member_started", {{"generation", start->generation.number()},
                                {"is_learner", start->learner_id.has_value()},
-                               {"rtt_max_ms", state_.get_view().rtt_max / 1ms}});
-  initial_rtt_max_ = state_.get_view().rtt_max;
+                               {"rtt_max_ms", rtt_max / 1ms}});
   auto process = io_.start_member(*start);
   if (start->learner_id && has_missed_own_proposal(state_, io_, *process)) {
     // Its promotion has not been requested, so no vote or commit depends on its disk.
     process.reset();
     process = io_.start_member(*start);
   }
-  log_event("member_stopped", {{"reason", watch_member(*process, *start, stop_token)}});
+  MemberWatcher watcher(state_, io_, log_retention_size_, *process, *start, rtt_max);
+  log_event("member_stopped", {{"reason", watcher.watch_member(stop_token)}});
   // A failed task is repeated with a back-off, and each admission costs the others several commits.
   if (state_.member_status.load().role() == recovery::ROLE_LEARNER && process->wait_for_exit({})) {
     throw std::runtime_error("the learner's etcd exited before its promotion");
   }
-}
-
-std::string MemberSupervisor::watch_member(RunningMember& process, const MemberStart& start,
-                                           const std::stop_token& stop_token) {
-  const auto member = std::make_shared<VotingMember>();
-  member->client = process.get_client();
-  member->generation = start.generation;
-  recovery::MemberWatchdog watchdog;
-  TaskState tasks{.timeout_policy = recovery::ElectionTimeoutPolicy(initial_rtt_max_),
-                  .is_newly_promoted = start.learner_id.has_value()};
-  TimePoint status_expiry_time{};
-  bool is_unresponsive = false;
-  while (!stop_token.stop_requested()) {
-    const TimePoint request_time = state_.read_clock();
-    state_.member_check_time = request_time;
-    const std::optional<etcd::Status> status = query_member(*member);
-    // etcd takes its id from a peer's member list, where another member may have its address.
-    if (status && start.learner_id && status->member_id != *start.learner_id) {
-      return "etcd has another member id than the admitted learner";
-    }
-    const TimePoint now = state_.read_clock();
-    if (status || now >= status_expiry_time) {
-      publish_status(status.value_or(etcd::Status()), member);
-      status_expiry_time = now + status_lifetime;
-      is_unresponsive = !status;
-    }
-    const recovery::ClusterView view = state_.get_view();
-    const std::uint64_t snapshot_size =
-        view.get_own_status().member().has_leader() ? 0 : process.measure_incoming_snapshot();
-    state_.member_status.modify([&](recovery::MemberStatus& own) {
-      own.set_incoming_snapshot_size(snapshot_size);
-      own.set_has_short_election_timeout(tasks.timeout_policy.is_timeout_short(view));
-      own.set_stall_share(tasks.transfer_policy.record_status_request(request_time, now));
-      own.set_reachable_replicas(view.get_reachable_replicas().to_ulong());
-      own.set_relayed_replicas(view.get_relayed_replicas().to_ulong());
-    });
-
-    state_.set_polling_urgent(recovery::list_active_voters(view).empty());
-    if (const auto reason = watchdog.find_stop_reason(
-            now, view, state_.operator_override.load().value_or(recovery::Override()))) {
-      return *reason;
-    }
-    if (member->is_damaged ||
-        (process.has_damaged_files() && (is_unresponsive || has_quorum_without_own_member(view)))) {
-      return "its log is damaged";
-    }
-    // A hung etcd may still lead, and cannot be asked to transfer the leadership.
-    if (is_unresponsive && state_.is_blocked() && has_quorum_without_own_member(view)) {
-      return "its disk does not respond";
-    }
-    tasks.timeout_action = tasks.timeout_policy.choose_action(now, view);
-    if (tasks.timeout_action == recovery::ElectionTimeoutPolicy::Action::stop_member) {
-      return "its election timeout is too short for the round trips";
-    }
-    process.verify_received_snapshot();
-    // A task could wait for a commit, during which the member would run without a pause.
-    const Duration pause = tasks.timeout_policy.choose_pause(now, view);
-    if (pause > 0s) {
-      process.pause_for(pause);
-    } else {
-      run_due_task(process, *member, status, now, view, tasks);
-    }
-    const bool is_paused = pause > 0s || tasks.timeout_policy.is_transfer_paused(now);
-    if (const auto exit_status = process.wait_for_exit(
-            is_active_voter(status) && !is_paused ? status_interval : state_poll_interval)) {
-      return fmt::format("etcd exited with status {}", *exit_status);
-    }
-  }
-  return "the replica is shutting down";
-}
-
-void MemberSupervisor::run_due_task(RunningMember& process, const VotingMember& member,
-                                    const std::optional<etcd::Status>& status, TimePoint now,
-                                    const recovery::ClusterView& view, TaskState& tasks) try {
-  const recovery::ReplicaSet absent_replicas =
-      tasks.absence_detector.detect_absent_replicas(now, view);
-  const auto transfer_leadership = [&](std::optional<std::uint64_t> successor_id) {
-    if (!successor_id) {
-      return;
-    }
-    log_event("leader_transfer_started");
-    const bool is_paused = tasks.timeout_policy.begin_paused_transfer(now, view);
-    try {
-      member.client->transfer_leadership(*successor_id,
-                                         is_paused ? transfer_start_timeout : transfer_timeout);
-    } catch (const rpc::RpcError& error) {
-      if (!is_paused || error.get_code() != grpc::DEADLINE_EXCEEDED) {
-        throw;
-      }
-    }
-  };
-  if (status && status->is_learner) {
-    if (!std::exchange(tasks.is_log_verified, true)) {
-      process.verify_received_log();
-    }
-    request_promotion(view, tasks.promotion_failure_count);
-  } else if (const auto successor_id = tasks.transfer_policy.choose_successor(now, view)) {
-    transfer_leadership(successor_id);
-  } else if (tasks.timeout_action == recovery::ElectionTimeoutPolicy::Action::transfer_leadership) {
-    transfer_leadership(draw_successor(io_, view));
-  } else if (is_active_voter(status) && now >= tasks.next_maintenance_time) {
-    tasks.next_maintenance_time = now + maintenance_interval;
-    // A learner gets a copy of the leader's database, and only another leader removes this replica.
-    if (process.has_damaged_files() || state_.is_blocked()) {
-      transfer_leadership(draw_successor(io_, view));
-    }
-    maintain_log(member, view);
-    if (tasks.is_newly_promoted || has_predecessor(*member.client, view.own_index)) {
-      remove_predecessors(member, view);
-      tasks.is_newly_promoted = false;
-    }
-  } else if (status && status->leader_id != 0 && status->leader_id == status->member_id) {
-    transfer_leadership(
-        advance_reconfiguration(now, member, view, absent_replicas, tasks.removal_arbiter));
-  }
-} catch (const rpc::RpcError& error) {
-  ++tasks.promotion_failure_count;
-  log_failure(status && status->is_learner ? "promotion_failed" : "maintenance_failed",
-              error.what());
-}
-
-std::optional<etcd::Status> MemberSupervisor::query_member(const VotingMember& member) try {
-  const std::optional<etcd::Status> status = member.client->query_status(status_timeout);
-  if (!status) {
-    return std::nullopt;
-  }
-  const recovery::Configuration configuration = read_applied_configuration(member);
-  recovery::Generation generation = state_.member_status.load().generation();
-  // A learner may not yet have applied the configuration with which it was admitted.
-  if (!recovery::is_older(configuration, generation.configuration())) {
-    state_.update_used_address_count(configuration);
-  }
-  if (recovery::is_older(generation.configuration(), configuration)) {
-    *generation.mutable_configuration() = configuration;
-    io_.write_log_generation(generation);
-    state_.member_status.modify([&](auto& own) { *own.mutable_generation() = generation; });
-    log_event("configuration_stored",
-              {{"replica_count", configuration.replica_count()},
-               {"participants", recovery::list_indexes(configuration.participants())},
-               {"initial_voters", recovery::list_indexes(configuration.initial_voters())}});
-  }
-  return status;
-} catch (const rpc::RpcError&) {
-  return std::nullopt;
-}
-
-void MemberSupervisor::publish_status(const etcd::Status& etcd_status,
-                                      const std::shared_ptr<VotingMember>& member) {
-  const bool is_voter = etcd_status.member_id != 0 && !etcd_status.is_learner;
-  const bool has_leader = etcd_status.leader_id != 0;
-  if (is_voter) {
-    state_.voting_member.store(member);
-  }
-  if (has_leader) {
-    state_.operator_override.store(std::nullopt);
-  }
-  const std::uint32_t voter_count = is_voter && !has_leader ? try_count_voters(*member->client) : 0;
-  state_.member_status.modify([&](recovery::MemberStatus& status) {
-    status.set_voter_count(voter_count);
-    status.set_has_leader(has_leader);
-    status.set_is_leader(has_leader && etcd_status.leader_id == etcd_status.member_id);
-    status.set_is_forced(status.is_forced() && !has_leader);
-    if (is_voter) {
-      status.set_role(recovery::ROLE_VOTER);
-      status.set_member_id(etcd_status.member_id);
-      status.set_log_size(etcd_status.log_size);
-      status.set_activity("no quorum: electing a leader");
-    }
-  });
-}
-
-// The learner answers, so it has caught up with the log.
-void MemberSupervisor::request_promotion(const recovery::ClusterView& view,
-                                         std::uint32_t failure_count) {
-  const std::vector<std::uint32_t> voters = recovery::list_active_voters(view);
-  if (voters.empty() || !recovery::can_follow_log(view.get_own_status().store(),
-                                                  view.statuses[voters.front()]->member())) {
-    return;
-  }
-  rpc::PromoteRequest request;
-  request.set_member_id(view.get_own_status().member().member_id());
-  io_.request_promotion(voters[failure_count % voters.size()], request);
-}
-
-void MemberSupervisor::maintain_log(const VotingMember& member, const recovery::ClusterView& view) {
-  const recovery::MemberStatus& status = view.get_own_status().member();
-  const std::uint64_t base = member.generation.revision_base();
-  const std::uint64_t known_trimmed_revision = std::max(status.trimmed_revision(), base);
-  if (status.is_leader()) {
-    const std::uint64_t revision =
-        recovery::choose_trim_revision(view, count_voters(*member.client), log_retention_size_);
-    // etcd keeps the revision that it is told to compact to.
-    if (revision > base + member.client->find_trimmed_revision(known_trimmed_revision - base) + 1) {
-      member.client->trim_log(revision - base);
-    }
-  }
-  const std::uint64_t trimmed_revision =
-      base + member.client->find_trimmed_revision(known_trimmed_revision - base);
-  state_.member_status.modify([&](auto& own) { own.set_trimmed_revision(trimmed_revision); });
 }
 
 }  // namespace cedarline::directory

@@ -137,12 +137,6 @@ asio::ssl::context create_server_context(const rpc::TlsFiles& files) {
   return context;
 }
 
-void start_connection(const std::shared_ptr<Connection>& connection, std::uint32_t slot) {
-  const Address address = etcd::get_member_address(connection->remote_address, slot);
-  connection->remote_socket.async_connect({asio::ip::address_v4(address.ip), address.port},
-                                          std::bind_front(copy_streams, connection));
-}
-
 /// A long upload has no input, but its acknowledgements show that the other end is there.
 Duration measure_silence(Connection& connection, TimePoint now) {
   tcp_info info{};
@@ -181,23 +175,12 @@ class PeerForwarder::Worker {
                            state.host.get_socket_path(
                                etcd::get_peer_socket_name({state.options.replica_index, slot})));
     }
-    close_silent_connections();
+    close_stale_connections();
     thread_ = std::jthread([this] { io_context_.run(); });
     accept_thread_.emplace(accept_loop_);
   }
 
   ~Worker() { io_context_.stop(); }
-
-  void close_outdated_connections() {
-    asio::post(io_context_, [this] {
-      for (const auto& reference : connections_) {
-        const auto connection = reference.lock();
-        if (connection && connection->remote_address != connection->peer->get_address()) {
-          connection->close_sockets();
-        }
-      }
-    });
-  }
 
  private:
   struct Listener {
@@ -235,17 +218,18 @@ class PeerForwarder::Worker {
     });
   }
 
-  void close_silent_connections() {
+  void close_stale_connections() {
     const TimePoint now = runtime::read_boot_clock();
     for (const auto& reference : connections_) {
       const auto connection = reference.lock();
-      if (connection && measure_silence(*connection, now) > silence_timeout &&
-          !connection->peer->get_status()) {
+      if (connection && (connection->remote_address != connection->peer->get_address() ||
+                         (measure_silence(*connection, now) > silence_timeout &&
+                          !connection->peer->get_status()))) {
         connection->close_sockets();
       }
     }
     silence_timer_.expires_after(silence_check_interval);
-    silence_timer_.async_wait([this](std::error_code) { close_silent_connections(); });
+    silence_timer_.async_wait([this](std::error_code) { close_stale_connections(); });
   }
 
   void accept_connection(Listener& listener) {
@@ -261,7 +245,10 @@ class PeerForwarder::Worker {
             std::make_shared<Connection>(state_.snapshot_gate, std::move(socket), listener.peer);
         std::erase_if(connections_, [](const auto& reference) { return reference.expired(); });
         connections_.push_back(connection);
-        start_connection(connection, listener.address.slot);
+        const Address address =
+            etcd::get_member_address(connection->remote_address, listener.address.slot);
+        connection->remote_socket.async_connect({asio::ip::address_v4(address.ip), address.port},
+                                                std::bind_front(copy_streams, connection));
       }
       accept_connection(listener);
     });
@@ -282,7 +269,5 @@ class PeerForwarder::Worker {
 PeerForwarder::PeerForwarder(ReplicaState& state) : worker_(std::make_unique<Worker>(state)) {}
 
 PeerForwarder::~PeerForwarder() = default;
-
-void PeerForwarder::close_outdated_connections() { worker_->close_outdated_connections(); }
 
 }  // namespace cedarline::directory

@@ -15,9 +15,6 @@ class PeerForwarder {
   explicit PeerForwarder(ReplicaState& state);
   ~PeerForwarder();
 
-  /// Closes the connections to addresses that are no longer configured.
-  void close_outdated_connections();
-
  private:
   class Worker;
   std::unique_ptr<Worker> worker_;

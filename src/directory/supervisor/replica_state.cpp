@@ -1,5 +1,9 @@
 #include "directory/supervisor/replica_state.hpp"
 
+#include <fstream>
+
+#include <fmt/core.h>
+
 #include "directory/disk/pending_read.hpp"
 #include "directory/supervisor/event_log.hpp"
 #include "runtime/clock.hpp"
@@ -12,6 +16,8 @@ namespace {
 /// In the runtime directory, which no rollback of data_dir changes. Without the file, every address
 /// counts as used, which only makes a formation wait for more replicas.
 constexpr const char* used_address_file_name = "used-address-count";
+constexpr const char* rtt_file_name = "round-trips";
+constexpr Duration stored_rtt_change_min = 20ms;
 
 }  // namespace
 
@@ -30,6 +36,11 @@ ReplicaState::ReplicaState(const SupervisorOptions& initial_options)
       disk_probe(data_directory) {
   used_address_count = read_used_address_count(options.runtime_directory);
   network_id = options.network_id;
+  std::ifstream rtt_file(options.runtime_directory / rtt_file_name);
+  for (std::uint32_t index = 0, rtt_ms = 0;
+       rtt_file >> index >> rtt_ms && index < stored_rtts_.size();) {
+    stored_rtts_[index] = std::min<Duration>(rtt_ms * 1ms, PeerMonitor::poll_timeout);
+  }
   const auto make_request = [this] { return make_status_request(options.replica_index); };
   for (std::uint32_t index = 0; index < peer_address_count_max; ++index) {
     if (index != options.replica_index) {
@@ -63,10 +74,18 @@ void ReplicaState::store_used_address_count(std::uint32_t count) {
 }
 
 void ReplicaState::store_round_trips() {
+  bool has_changed = false;
+  std::string text;
   for (const auto& [index, peer] : peers_) {
-    if (const Duration rtt = peer->get_rtt(); rtt > 0s) {
-      stored_round_trips_.update_rtt(index, rtt);
+    if (const Duration rtt = peer->get_rtt();
+        rtt > 0s && std::chrono::abs(rtt - stored_rtts_[index].load()) >= stored_rtt_change_min) {
+      stored_rtts_[index] = rtt;
+      has_changed = true;
     }
+    text += fmt::format("{} {}\n", index, stored_rtts_[index].load() / 1ms);
+  }
+  if (has_changed) {
+    std::ofstream(options.runtime_directory / rtt_file_name) << text;
   }
 }
 
@@ -88,7 +107,7 @@ recovery::ClusterView ReplicaState::get_peer_view() const {
     if (index < view.statuses.size()) {
       view.statuses[index] = peer->get_status();
       const Duration rtt = peer->get_rtt();
-      view.rtts[index] = rtt > 0s ? rtt : stored_round_trips_.get_rtt(index);
+      view.rtts[index] = rtt > 0s ? rtt : stored_rtts_[index].load();
       view.recent_rtts[index] = peer->get_recent_rtt();
       view.rtt_max = std::max(view.rtt_max, view.rtts[index]);
     }

@@ -7,7 +7,6 @@
 #include "directory/supervisor/disk_probe.hpp"
 #include "directory/supervisor/peer_monitor.hpp"
 #include "directory/supervisor/snapshot_gate.hpp"
-#include "directory/supervisor/stored_round_trips.hpp"
 #include "directory/supervisor/supervisor_state.hpp"
 #include "directory/transfer/export_table.hpp"
 
@@ -43,7 +42,8 @@ class ReplicaState final : public SupervisorState {
   /// Another number of addresses also becomes the target_replica_count.
   void set_peer_addresses(const std::vector<Address>& addresses);
 
-  /// Called periodically, by one thread.
+  /// Called periodically, by one thread. A member that starts while a distant replica is down still
+  /// needs an election timeout that suits it.
   void store_round_trips();
 
   /// `replica_index` is not the own index.
@@ -75,7 +75,8 @@ class ReplicaState final : public SupervisorState {
   std::map<std::uint32_t, std::unique_ptr<PeerMonitor>> peers_;
   std::atomic<std::uint32_t> address_count_ = 0;
   std::mutex used_address_mutex_;
-  StoredRoundTrips stored_round_trips_{options.runtime_directory / "round-trips"};
+  /// By replica index; 0 if unknown. Their file is only a hint.
+  std::array<std::atomic<Duration>, peer_address_count_max> stored_rtts_{};
 };
 
 /// Returns the stored ReplicaStatus::used_address_count.

@@ -6,7 +6,6 @@
 #include "directory/etcd/member_client.hpp"
 #include "directory/rpc/control.pb.h"
 #include "directory/supervisor/guarded.hpp"
-#include "directory/supervisor/integrity_counters.hpp"
 
 namespace cedarline::directory {
 
@@ -23,6 +22,17 @@ struct VotingMember {
   recovery::Generation generation;
   /// Set by a reader that found a corrupt entry. The member is then replaced.
   std::atomic<bool> is_damaged = false;
+};
+
+/// Since the start of the process.
+struct IntegrityCounters {
+  std::atomic<std::uint64_t> log_damage_count = 0;
+  std::atomic<std::uint64_t> store_damage_count = 0;
+  // Scrubs that found no damage.
+  std::atomic<std::uint64_t> log_scrub_count = 0;
+  std::atomic<std::uint64_t> store_scrub_count = 0;
+  std::atomic<std::uint64_t> digest_confirmation_count = 0;
+  std::atomic<std::uint64_t> digest_mismatch_count = 0;
 };
 
 /// What the threads of the recovery protocol share. They do I/O only through this class, MemberIo

@@ -38,7 +38,9 @@ class SystemMember final : public RunningMember {
     return process_->wait_for_exit(timeout);
   }
 
-  void pause_for(Duration duration) override { pause_member(*process_, duration); }
+  void pause_for(Duration duration) override {
+    process_->run_while_paused([&] { std::this_thread::sleep_for(duration); }, /*waits=*/false);
+  }
 
   void verify_received_log() override {
     state_.snapshot_gate.watch_log(log_path_);

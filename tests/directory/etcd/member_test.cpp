@@ -36,7 +36,7 @@ class EtcdMemberTest : public testing::Test {
 
   /// The entry at revision R is "entry R".
   void append_through(std::uint64_t last_revision) {
-    Client& client = *member->get_client();
+    MemberClient& client = *member->get_client();
     for (auto revision = client.read_last_revision() + 1; revision <= last_revision; ++revision) {
       client.append_entry(as_byte_view("entry " + std::to_string(revision)));
       while (client.read_last_revision() < revision) {
@@ -111,7 +111,7 @@ class EtcdMemberTest : public testing::Test {
 
 TEST_F(EtcdMemberTest, ReadsAndWatchesEverythingAfterTheTrimmedRevision) {
   append_through(30);
-  Client& client = *member->get_client();
+  MemberClient& client = *member->get_client();
   EXPECT_EQ(client.find_trimmed_revision(0), 0);
   client.trim_log(12);
   EXPECT_EQ(client.find_trimmed_revision(0), 11);
@@ -132,7 +132,7 @@ TEST_F(EtcdMemberTest, ReadsAndWatchesEverythingAfterTheTrimmedRevision) {
 }
 
 TEST_F(EtcdMemberTest, LinearizableReadPassesThroughTheLogWithoutWriting) {
-  Client& client = *member->get_client();
+  MemberClient& client = *member->get_client();
   EXPECT_EQ(client.read_configuration(Consistency::linearizable).revision, 0);
   append_through(4);
   client.write_configuration(0, {});
@@ -148,7 +148,7 @@ TEST_F(EtcdMemberTest, LinearizableReadPassesThroughTheLogWithoutWriting) {
 TEST_F(EtcdMemberTest, SeedKeepsTheEntriesThatOnlyTheWalHolds) {
   stop_with_unapplied_entries();
   EXPECT_EQ(restart_from_seed(), 170);
-  Client& client = *member->get_client();
+  MemberClient& client = *member->get_client();
   EXPECT_LT(client.find_trimmed_revision(0), 70);
   EXPECT_EQ(client.read_configuration(Consistency::serializable).revision, 161);
   append_through(180);
@@ -235,7 +235,7 @@ TEST(LogRecordTest, ReadsBothFormatsOfAnEntry) {
 }
 
 TEST_F(EtcdMemberTest, SeedSpansSegmentsAndSnapshots) {
-  Client& client = *member->get_client();
+  MemberClient& client = *member->get_client();
   const Bytes entry(16'000);
   while (client.read_last_revision() < 5500) {
     const std::uint64_t expected_revision = client.read_last_revision() + 100;
@@ -254,7 +254,7 @@ TEST_F(EtcdMemberTest, SeedSpansSegmentsAndSnapshots) {
 
 // The next process may be the isolated member, which holds entries that no quorum has committed.
 TEST_F(EtcdMemberTest, ClientOfAStoppedMemberDoesNotReachTheNextOne) {
-  const std::shared_ptr<Client> previous_client = member->get_client();
+  const std::shared_ptr<MemberClient> previous_client = member->get_client();
   start_lone_member(root / "next");
   try {
     previous_client->read_last_revision();

@@ -106,7 +106,7 @@ TEST_F(FormationTest, FaultyMajorityNeedsEveryReplicasOverride) {
   EXPECT_THAT(plan_formation(view).error().description, HasSubstr("2 of 3 disks"));
   for (std::uint32_t index = 0; index < 3; ++index) {
     EXPECT_FALSE(plan_formation(view));
-    get_offer(index).mutable_operator_override();
+    get_offer(index).mutable_operator_override()->set_replica_count(3);
   }
   EXPECT_EQ(plan_formation(view)->source_index, 2);
   EXPECT_EQ(plan_formation(view)->generation_number, generation_number + forced_generation_step);
@@ -114,8 +114,10 @@ TEST_F(FormationTest, FaultyMajorityNeedsEveryReplicasOverride) {
 
 TEST_F(FormationTest, ExcludedMinorityRemainsInTheQuorumSize) {
   view.statuses[2].reset();
-  get_offer(0).mutable_operator_override()->add_excluded_replicas(2);
-  get_offer(1).mutable_operator_override()->add_excluded_replicas(2);
+  for (const std::uint32_t index : {0, 1}) {
+    get_offer(index).mutable_operator_override()->set_replica_count(3);
+    get_offer(index).mutable_operator_override()->add_excluded_replicas(2);
+  }
   EXPECT_THAT(plan_formation(view)->voters,
               ElementsAre(MemberAddress{0}, MemberAddress{1}, MemberAddress{2}));
   get_offer(0).mutable_operator_override()->add_excluded_replicas(1);

@@ -61,6 +61,11 @@ class FakeMemberClient final : public etcd::MemberClient {
     }
   }
 
+  void read_database(Duration, const std::stop_token&,
+                     const std::function<void(std::string_view)>&) override {
+    throw rpc::RpcError({grpc::UNIMPLEMENTED, "the fake member has no database file"});
+  }
+
   void trim_log(std::uint64_t revision) override {
     commit_entry({.type = Type::compact, .revision = revision});
   }
