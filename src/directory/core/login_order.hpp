@@ -21,4 +21,12 @@ tl::expected<LogDate, ErrorCode> date_command(const LogDate& now, Duration log_d
                                               const proto::ChallengeRequest& request,
                                               const std::optional<StoredLogin>& stored);
 
+/// Whether the command that date_command has dated at `date` may yet have preceded `stored`.
+inline bool has_uncertain_order(const LogDate& date, const proto::ChallengeRequest& request,
+                                const StoredLogin& stored) {
+  return request.date_error_ms() != 0 &&
+         date.time + stored.missed_time.value_or(0s) - request.date_error_ms() * 1ms <
+             stored.date.time;
+}
+
 }  // namespace cedarline::directory

@@ -328,6 +328,8 @@ void SignInService::answer_challenge_request(TimePoint now, const PendingAccount
   response.set_login_tag(to_underlying(derive_login_tag(owner_id)));
   response.mutable_challenge()->set_clock_era(date->era);
   response.mutable_challenge()->set_command_time_ns(date->time.count());
+  response.mutable_challenge()->set_has_uncertain_order(
+      stored && has_uncertain_order(*date, pending.challenge_request, *stored));
   const LocationHint hint =
       encode_hint(context_.state.get_pool().sample_supernodes(context_.sampling_random));
   response.mutable_challenge()->set_supernodes(hint.data(), hint.size());

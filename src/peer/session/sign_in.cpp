@@ -33,6 +33,9 @@ constexpr Duration probe_rtt_lifetime = 500ms;
 /// A challenge dates the command to within its round trip. After a longer one, which may have
 /// included a pause of either end, the sign-in fetches a second.
 constexpr Duration date_error_target = 900ms;
+/// While another login lies within that error, it fetches up to this many more, in case a delay
+/// ends.
+constexpr int uncertain_challenge_count_max = 8;
 /// An older grant, as after a suspend, is validated: a newer login may have followed it, and the
 /// supernodes may have lost that notice before this session's first attachment.
 constexpr Duration unvalidated_grant_age_max = 3s;
@@ -508,7 +511,13 @@ std::optional<ErrorCode> SignIn::accept_challenge(TimePoint now, const Directory
   const bool is_first_date = next_request.clock_era() != progress_->challenge->clock_era();
   next_request.set_clock_era(progress_->challenge->clock_era());
   next_request.set_command_time_ns(progress_->challenge->command_time_ns());
-  if (is_first_date && answer.round_trip > date_error_target) {
+  const Duration date_error =
+      is_first_date ? answer.round_trip
+                    : std::min<Duration>(answer.round_trip, next_request.date_error_ms() * 1ms);
+  next_request.set_date_error_ms(date_error > date_error_target ? date_error / 1ms : 0);
+  if (date_error > date_error_target &&
+      (is_first_date || (progress_->challenge->has_uncertain_order() &&
+                         progress_->uncertain_challenge_count++ < uncertain_challenge_count_max))) {
     renew_challenge(now);
   } else {
     send_password_step(now);

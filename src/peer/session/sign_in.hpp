@@ -109,6 +109,7 @@ class SignIn {
     directory::AdmissionToken token;
     TimePoint command_time;
     directory::proto::ChallengeRequest challenge_request;
+    int uncertain_challenge_count = 0;
 
     /// The generation of the key, and so of the challenge, is retired.
     bool is_challenge_void = false;

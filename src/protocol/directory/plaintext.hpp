@@ -26,7 +26,7 @@ constexpr std::size_t get_page_size(bool is_block_list) {
 /// Bounds the plaintext of a failure, permit or location.
 inline constexpr std::size_t short_reply_size_max = 64;
 inline constexpr std::size_t challenge_reply_size_max =
-    short_reply_size_max + 22 + attachments_max * wire::address_size;
+    short_reply_size_max + 24 + attachments_max * wire::address_size;
 
 struct SessionPublicKeys {
   crypto::PublicKey exchange_key{};

@@ -13,6 +13,13 @@ class LoginOrderTest : public testing::TestWithParam<Duration>, public Directory
  protected:
   void cut_off_device(const SessionDevice& device) { record_packets(device, lost_packets, false); }
 
+  void delay_requests(const SessionDevice& device, Duration delay) {
+    network.filter = [source = device.host.address, delay](Packet& packet) {
+      packet.extra_delay = packet.source == source ? delay : 0s;
+      return true;
+    };
+  }
+
   void power_off_replicas(std::uint32_t count) {
     for (std::uint32_t index = 0; index < count; ++index) {
       cluster.power_off_replica(index);
@@ -241,6 +248,34 @@ TEST_F(LoginOrderTest, DelayedRequestForChallengeDoesNotMakeLoginLookNewer) {
   ASSERT_FALSE(newer.run_command(sign_in).error);
   replay_packets(delayed_packets);
   expect_newer_login_wins();
+}
+
+TEST_F(LoginOrderTest, OlderLoginLosesAlthoughItsFirstChallengesAreAllLate) {
+  cut_off_device(older);
+  older.start_command(sign_in);
+  network.run_for(1s);
+  ASSERT_FALSE(newer.run_command(sign_in).error);
+  delay_requests(older, 1500ms);
+  network.run_for(10s);
+  network.filter = nullptr;
+  expect_newer_login_wins();
+}
+
+TEST_F(LoginOrderTest, NewerLoginWinsAlthoughItsPathStaysTooSlowToProveThat) {
+  ASSERT_FALSE(older.run_command(sign_in).error);
+  delay_requests(newer, 1500ms);
+  newer.start_command(sign_in);
+  network.run_for(40s);
+  network.filter = nullptr;
+  EXPECT_TRUE(can_ring(newer));
+  EXPECT_FALSE(can_ring(older));
+}
+
+TEST_F(LoginOrderTest, SlowPathCostsOnlyASecondChallengeWithoutARecentLogin) {
+  ASSERT_FALSE(older.run_command(sign_in).error);
+  network.run_for(2s);
+  delay_requests(newer, 1200ms);
+  EXPECT_FALSE(newer.run_command(sign_in).error);
 }
 
 TEST_F(LoginOrderTest, SlowLogDoesNotMakeLoginLookNewer) {
