@@ -44,6 +44,8 @@ class SupernodeHost {
   virtual std::vector<Address> sample_supernodes(std::size_t count) = 0;
 
   /// Returns another supernode at random, weighted by its free uplink.
+  /// Returns whether this supernode has just promoted itself because its own attachments failed.
+  virtual bool is_replacing_pool(TimePoint /*now*/) const { return false; }
   virtual std::optional<Address> select_other_relay() {
     const std::vector<Address> sample = sample_supernodes(1);
     return sample.empty() ? std::nullopt : std::optional(sample.front());

@@ -2,6 +2,7 @@
 
 #include "link/link_table.hpp"
 #include "link/uplink_scheduler.hpp"
+#include "supernode/mass_failure.hpp"
 #include "supernode/pool/timeout.hpp"
 #include "supernode/service.hpp"
 #include "wire/datagram.hpp"
@@ -27,12 +28,6 @@ constexpr double directory_partner_share = 0.25;
 constexpr Duration pool_silence_timeout = 7s;
 /// The same, for a peer that has neither an attachment nor news of any supernode.
 constexpr Duration first_answer_timeout_min = 1500ms;
-/// A later answer of the directory may only mean that this peer's own network has returned.
-constexpr Duration mass_failure_answer_timeout_min = 700ms;
-/// Without the directory, the peers that replace a failed pool search for each other this long.
-constexpr Duration pool_replacement_duration = 10s;
-/// A client notices a total loss no sooner. Older news of a supernode may precede its death.
-constexpr Duration total_loss_delay_min = 500ms;
 constexpr Duration contact_lifetime = 3s;
 constexpr std::uint32_t pool_silence_unanswered_count = 3;
 /// About 10 s of unanswered gossip. While the directory answers, a mass failure is the likelier
@@ -171,6 +166,11 @@ void Supernode::handle_message(TimePoint now, const link::Message& message) {
     ++context_.drops.malformed;
     return;
   }
+  // Its link is old, so it does not show that this peer's own datagrams arrive.
+  if (body->has_cold_registration()) {
+    register_cold_client(now, message);
+    return;
+  }
   if (!service_ && message.source.protocol == Protocol::udp &&
       message.source.address != gossip_.get_own_address()) {
     handle_contact(now);
@@ -228,8 +228,7 @@ void Supernode::handle_change(TimePoint now, overlay::Change change) {
     is_shutting_down_ = true;
     election_.get_uptime_tracker().finish_run(now);
   } else if (change == attachments_silent && !service_ && reachability_.is_reachable()) {
-    mass_failure_time_ = now;
-    mass_failure_deadline_ = now + compute_timeout(context_, 2, mass_failure_answer_timeout_min);
+    handle_attachments_silent(now);
   }
   // Roles change only in ticks, because a broadcast may come from a component of the service.
   if (change != attachments_changed) {
@@ -280,6 +279,8 @@ void Supernode::handle_tick(TimePoint now) {
   }
   update_uplink(now);
   gossip_.erase_expired_entries(now);
+  cold_clients_.erase_expired_clients(now);
+  attachments_.set_fast_detection(now, !service_ && cold_clients_.get_client_count() > 0);
   if (service_) {
     update_service(now);
   } else {
@@ -295,6 +296,9 @@ void Supernode::handle_tick(TimePoint now) {
                                     now - sufficient_uplink_time_ < uplink_shortage_timeout;
     tick_time_ =
         now + (is_handing_over || is_short_of_uplink ? handover_tick_interval : tick_interval);
+    if (is_bootstrapping_pool(now)) {
+      tick_time_ = std::min(tick_time_, now + bootstrap_tick_interval);
+    }
     return;
   }
   const bool is_urgent = (may_serve() || is_address_pending()) && !reachability_.is_unreachable() &&
@@ -360,7 +364,7 @@ void Supernode::update_candidacy(TimePoint now, Duration elapsed) {
     observation_time_ = now;
     return;
   }
-  if (contact_time_ >= now - total_loss_delay_min) {
+  if (contact_time_ >= now - silence_duration_min) {
     evaluate_mass_failure(now);
   }
   if (service_) {
@@ -426,7 +430,8 @@ bool Supernode::is_gossip_due(TimePoint now) const {
   const bool is_urgent = gossip_.get_unanswered_count() > 0 || is_replacing_pool(now) ||
                          (election_.get_deficit() > urgent_deficit &&
                           (context_.uplink == nullptr || context_.uplink->is_idle()));
-  return now + (is_urgent ? tick_interval : Duration{}) >= gossip_time_;
+  return now + (is_urgent ? tick_interval : Duration{}) >= gossip_time_ ||
+         is_bootstrapping_pool(now);
 }
 
 void Supernode::exchange_gossip(TimePoint now) {
@@ -435,7 +440,7 @@ void Supernode::exchange_gossip(TimePoint now) {
     if (!partners.empty()) {
       const Address partner = partners[context_.random.draw_below(partners.size())];
       reachability_.get_contact_log().add_contact(now, partner);
-      gossip_.start_exchange(now, partner, !service_ && election_.is_qualified(now));
+      gossip_.start_exchange(now, partner, evaluate_candidacy(now));
     }
   };
   if (const auto unconfirmed = gossip_.get_filter().take_unconfirmed_address()) {
@@ -633,31 +638,6 @@ void Supernode::handle_sample(TimePoint now) {
   evaluate_mass_failure(now);
 }
 
-void Supernode::evaluate_mass_failure(TimePoint now) {
-  if (now < std::exchange(mass_failure_deadline_, TimePoint::min()) && !service_ && may_serve() &&
-      reachability_.is_reachable() &&
-      election_.evaluate_mass_failure(
-          now, reporter_.compute_supernodes_per_candidate(mass_failure_time_),
-          reporter_.get_sample().candidate_count > 0)) {
-    start_serving(now);
-  }
-}
-
-void Supernode::handle_contact(TimePoint now) {
-  contact_time_ = now;
-  evaluate_mass_failure(now);
-}
-
-bool Supernode::lacks_sample(TimePoint now) const {
-  return reporter_.is_directory_silent(now) ||
-         (now < mass_failure_time_ + pool_replacement_duration &&
-          !reporter_.has_sample_since(mass_failure_time_));
-}
-
-bool Supernode::is_replacing_pool(TimePoint now) const {
-  return now < mass_failure_time_ + pool_replacement_duration && lacks_sample(now);
-}
-
 void Supernode::replace_sample(TimePoint now) {
   const overlay::PoolSample& sample = reporter_.get_sample();
   const bool is_silent = reporter_.is_directory_silent(now);
@@ -717,11 +697,13 @@ void Supernode::start_serving(TimePoint now) {
   const overlay::PoolSample& sample = reporter_.get_sample();
   service_ = std::make_unique<Service>(
       context_, attachment_port_, gossip_,
-      AttachmentHost::Parameters{.public_address = sample.observed_address,
-                                 .start_time = now,
-                                 .supernode_count = sample.supernode_count,
-                                 .epoch_floor = sample.epoch_floor,
-                                 .loss_cut = sample.loss_cut});
+      AttachmentHost::Parameters{
+          .public_address = sample.observed_address,
+          .start_time = now,
+          .supernode_count = sample.supernode_count,
+          .epoch_floor = sample.epoch_floor,
+          .loss_cut = sample.loss_cut,
+          .replacement_end_time = mass_failure_time_ + pool_replacement_duration});
   election_.start_term(now);
   fallback_.start_term();
   gossip_.reset_unanswered_count();
@@ -736,6 +718,7 @@ void Supernode::start_serving(TimePoint now) {
   if (!is_operator_run()) {
     attachments_.report_own_service(now, gossip_.get_own_address());
   }
+  start_replacement(now);
   // Until the pool knows of the new capacity, other candidates promote themselves for the same
   // deficit, so the announcement does not wait for the next rounds of gossip.
   constexpr int announcement_count = 3;

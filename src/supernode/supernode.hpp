@@ -10,6 +10,7 @@
 #include "supernode/election/reachability.hpp"
 #include "supernode/election/role_reporter.hpp"
 #include "supernode/fallback_policy.hpp"
+#include "supernode/host/cold_client_table.hpp"
 #include "supernode/host/waiting_meter.hpp"
 #include "supernode/pool/auditor.hpp"
 #include "supernode/pool/pool_gossip.hpp"
@@ -61,18 +62,28 @@ class Supernode final : public overlay::Component, private link::Handler {
                       const attachment::ServerMessage& body);
   void handle_sample(TimePoint now);
   void handle_gossip_answer(TimePoint now, const GossipAnswer& answer);
-  /// Another peer has been heard, so this peer's own network works.
-  void handle_contact(TimePoint now);
-  void evaluate_mass_failure(TimePoint now);
   /// Takes from the stored state and from other peers what a role report would bring.
   void replace_sample(TimePoint now);
   void adopt_address(TimePoint now, const Address& address);
-  /// Returns whether the directory is silent, or has not answered since a recent mass failure.
-  bool lacks_sample(TimePoint now) const;
-  bool is_replacing_pool(TimePoint now) const;
   void handle_address_change(TimePoint now, const Address& address);
   Reachability::Partners list_dial_back_partners(TimePoint now);
   void handle_observation(TimePoint now, const PoolObservation& observation);
+
+  // In mass_failure.cpp.
+  /// Returns whether this peer accepts registrations, because it would replace a failed pool.
+  bool is_cold_standby(TimePoint now);
+  Candidacy evaluate_candidacy(TimePoint now);
+  void register_cold_client(TimePoint now, const link::Message& message);
+  void handle_attachments_silent(TimePoint now);
+  /// Another peer has been heard, so this peer's own network works.
+  void handle_contact(TimePoint now);
+  void evaluate_mass_failure(TimePoint now);
+  /// Returns whether the directory is silent, or has not answered since a recent mass failure.
+  bool lacks_sample(TimePoint now) const;
+  bool is_replacing_pool(TimePoint now) const;
+  bool is_bootstrapping_pool(TimePoint now) const;
+  /// Call at each promotion. It acts on one that follows a mass failure.
+  void start_replacement(TimePoint now);
 
   void handle_tick(TimePoint now);
   /// Passes the estimate of the uplink on to what depends on it.
@@ -128,6 +139,7 @@ class Supernode final : public overlay::Component, private link::Handler {
   std::optional<crypto::PublicKey> reported_witness_key_;
   /// Of the clients that ask while this peer does not serve.
   WaitingMeter waiting_meter_;
+  ColdClientTable cold_clients_;
   std::unique_ptr<Service> service_;
   TimePoint start_time_;
   TimePoint previous_tick_time_;

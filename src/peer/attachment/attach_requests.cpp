@@ -79,7 +79,8 @@ void Attachments::fill_request(TimePoint now, const Attachment& entry,
     request.set_needs_referrals(true);
     next_referral_time_ = now + referral_interval;
   }
-  if (entry.is_healthy() && has_primary_ && now >= next_candidate_time_) {
+  if (entry.is_healthy() && has_primary_ &&
+      (cold_standby_.try_request_offer(now) || now >= next_candidate_time_)) {
     request.set_needs_candidates(true);
     next_candidate_time_ = now + (cache_.get_candidates().size() < SupernodeCache::candidates_max
                                       ? 2 * attachment::primary_keepalive_interval
@@ -145,6 +146,11 @@ void Attachments::handle_result(TimePoint now, const Address& address, std::uint
   add_referrals(now, *response);
   directory_fallback_.handle_overlay_response(now, address);
   if (response->attachment_id() == 0) {
+    // These referrals have served since the loss, unlike the rest of the cache.
+    if (is_silent_ && response->referrals_size() > 0 &&
+        std::ranges::count(cache_.get_candidates(), address) > 0) {
+      next_search_time_ = now;
+    }
     handle_loss(now, *entry,
                 std::clamp<Duration>(response->retry_after_ms() * 1ms, retry_after_min,
                                      attachment::retry_after_max));
@@ -257,6 +263,12 @@ void Attachments::add_referrals(TimePoint now, const attachment::AttachResponse&
     referrals.push_back(wire::to_address(response.referrals(index)));
   }
   cache_.add_supernodes(now, referrals);
+  for (const Address& address : referrals) {
+    cache_.erase_candidate(address);
+  }
+  if (response.has_cold_standby() && response.candidates_size() > 0) {
+    cold_standby_.handle_offer(now, wire::to_address(response.candidates(0)));
+  }
   for (int index = std::min(response.candidates_size(), attachment::candidates_max); index-- > 0;) {
     cache_.add_candidate(wire::to_address(response.candidates(index)));
   }

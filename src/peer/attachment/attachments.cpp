@@ -35,6 +35,8 @@ constexpr Duration disconnected_search_delay_max = 2s;
 constexpr int overdue_timeout_count = 3;
 /// Bounds how long a client that has lost every supernode is unaware of it.
 constexpr Duration ping_interval = 1500ms;
+/// The same for a cold standby, whose clients wait for it.
+constexpr Duration fast_ping_interval = 200ms;
 /// Probes load the other supernodes, which may make their answers overdue in turn.
 constexpr Rate probe_rate{.units_per_second = 0.25, .burst_units = 3};
 /// For this long, a supernode that the client has left is used only if it has no other.
@@ -95,6 +97,24 @@ void Attachments::set_invisible(TimePoint now, bool is_invisible) {
   update_attachments(now);
 }
 
+void Attachments::set_fast_detection(TimePoint now, bool is_enabled) {
+  if (std::exchange(has_fast_detection_, is_enabled) != is_enabled && is_active_) {
+    deadline_ = now;
+  }
+}
+
+// The candidate is trusted with nothing, so the client only checks its own attachments at once.
+void Attachments::handle_activation(TimePoint now, const Address& supernode) {
+  cold_standby_.clear_registration(now);
+  cache_.erase_candidate(supernode);
+  cache_.erase_deferral(supernode);  // It may have refused the client a moment ago.
+  cache_.add_supernodes(now, {&supernode, 1});
+  search_attempt_count_ = 0;
+  next_search_time_ = now;
+  probe_attachments(now);
+  update_attachments(now);
+}
+
 void Attachments::start_session(TimePoint now) {
   const overlay::AddressList previous = published_;
   end_session(now, false);
@@ -122,6 +142,7 @@ void Attachments::end_session(TimePoint now, bool is_signing_out) {
     }
     entries_.erase_entry(address);
   }
+  cold_standby_.clear_registration(now);
   is_active_ = false;
   deadline_ = no_deadline;
   publish_attachments(now);
@@ -195,6 +216,10 @@ void Attachments::handle_message(TimePoint now, const link::Message& message) {
   if (message.request) {
     port_.send_response(now, *message.request, {});
   }
+  if (body->has_activation() && cold_standby_.get_address() == message.source.address) {
+    handle_activation(now, message.source.address);
+    return;
+  }
   if (entries_.find_entry(message.source.address) == nullptr) {
     return;
   }
@@ -225,13 +250,14 @@ void Attachments::update_attachments(TimePoint now) {
     return;
   }
   count_timeouts(now);
+  update_silence(now);
   forwarding_check_.handle_timeout(now);
   deadline_ = upgrade_standby(now);
   while (const Attachment* surplus = entries_.select_surplus(now, get_target_count(), published_)) {
     leave_supernode(now, *surplus);
   }
   deadline_ =
-      std::min({deadline_, search_supernodes(now), search_candidates(now), ping_primary(now)});
+      std::min({deadline_, search_supernodes(now), search_candidates(now), ping_attachments(now)});
   for (Attachment& entry : entries_) {
     if (entry.keepalive_time <= now) {
       send_attach(now, entry);
@@ -240,9 +266,11 @@ void Attachments::update_attachments(TimePoint now) {
   }
   directory_fallback_.update_requests(now);
   deadline_ =
-      std::min({deadline_, forwarding_check_.poll_timeout(), directory_fallback_.poll_timeout()});
+      std::min({deadline_, forwarding_check_.poll_timeout(), directory_fallback_.poll_timeout(),
+                cold_standby_.renew_registration(now, keepalives_.get_standby_time(now, 0))});
   publish_attachments(now);
-  publish_silence(now);
+  update_silence(now);
+  publish_shortage(now);
   publish_notice_route(now);
 }
 
@@ -274,7 +302,7 @@ void Attachments::leave_supernode(TimePoint now, Attachment entry) {
   }
 }
 
-void Attachments::publish_silence(TimePoint now) {
+void Attachments::update_silence(TimePoint now) {
   const auto is_silent = [](const Attachment& entry) {
     return entry.is_confirmed() && entry.is_overdue;
   };
@@ -288,6 +316,9 @@ void Attachments::publish_silence(TimePoint now) {
              entries_.count_entries(&Attachment::is_asked_to_leave) > 0) {
     shortage_time_ = now + drain_shortage_delay;
   }
+}
+
+void Attachments::publish_shortage(TimePoint now) {
   if (shortage_time_ <= now) {
     shortage_time_ = now + shortage_interval;
     context_.broadcast.handle_change(now, overlay::Change::attachments_silent);
@@ -296,30 +327,39 @@ void Attachments::publish_silence(TimePoint now) {
 }
 
 // Any datagram of any attachment shows that the client can be called, and postpones the ping.
-TimePoint Attachments::ping_primary(TimePoint now) {
-  const Attachment* primary =
-      published_.empty() ? nullptr : entries_.find_entry(published_.front());
-  if (primary == nullptr || primary->request_number != 0 ||
-      !context_.config.policy.liveness_pings) {
-    return no_deadline;
-  }
+TimePoint Attachments::ping_attachments(TimePoint now) {
+  Attachment* target = nullptr;
   TimePoint receive_time = TimePoint::min();
   for (const Address& address : published_) {
     receive_time = std::max(receive_time, port_.get_receive_time(port_.connect(now, address)));
+    if (Attachment* entry = entries_.find_entry(address);
+        target == nullptr && entry != nullptr && !entry->is_overdue) {
+      target = entry;
+    }
+  }
+  if (target == nullptr || target->request_number != 0 || !context_.config.policy.liveness_pings) {
+    return no_deadline;
   }
   if (ping_time_ <= receive_time) {
-    if (now < receive_time + ping_interval) {
-      return receive_time + ping_interval;
+    const Duration interval = has_fast_detection_ ? fast_ping_interval : ping_interval;
+    if (now < receive_time + interval) {
+      return receive_time + interval;
     }
     ping_time_ = now;
-    port_.send_ping(port_.connect(now, primary->address));
+    // With the short interval, single losses would use up probe_rate.
+    for (const Address& address : published_) {
+      if (has_fast_detection_ || address == target->address) {
+        port_.send_ping(port_.connect(now, address));
+      }
+    }
   }
-  if (const TimePoint deadline = ping_time_ + get_liveness_timeout(now, *primary); now < deadline) {
+  if (const TimePoint deadline = ping_time_ + get_liveness_timeout(now, *target); now < deadline) {
     return deadline;
   }
   if (probe_limiter_.try_consume(now, probe_rate)) {
     probe_attachments(now);
   }
+  target->keepalive_time = now;  // No other timer would notice the failure of the last attachment.
   return no_deadline;
 }
 
@@ -425,7 +465,7 @@ TimePoint Attachments::search_supernodes(TimePoint now) {
     return no_deadline;  // Its replacement needs a sign-in.
   }
   cache_.set_fallback_allowed(entries_.count_entries(&Attachment::is_healthy) == 0);
-  while (!entries_.is_full()) {
+  while (true) {
     // The first set attaches as standbys, so that the primary is chosen among those that answer.
     const bool is_for_primary =
         entries_.needs_primary() && entries_.count_entries(&Attachment::is_connecting) == 0 &&
@@ -438,6 +478,9 @@ TimePoint Attachments::search_supernodes(TimePoint now) {
     if (search_time > now) {
       return search_time;
     }
+    if (!try_free_entry(now)) {
+      break;
+    }
     // After a sign-in the cache starts with the location hint, which the directory has spread.
     const Address first = *cache_.select_supernode(now, held, false);
     const bool is_hinted = (published_.empty() || entries_.count_locatable_entries(now) == 0) &&
@@ -448,6 +491,21 @@ TimePoint Attachments::search_supernodes(TimePoint now) {
     next_search_time_ = now + draw_search_delay();
   }
   return no_deadline;
+}
+
+// After a total loss, attempts at dead supernodes would otherwise block those at their
+// replacements.
+bool Attachments::try_free_entry(TimePoint now) {
+  if (!entries_.is_full()) {
+    return true;
+  }
+  const auto attempt = std::ranges::find_if(
+      entries_, [](const Attachment& entry) { return !entry.is_confirmed() && entry.is_overdue; });
+  if (attempt == entries_.end() || !is_silent_) {
+    return false;
+  }
+  remove_entry(now, attempt->address, attachment::request_timeout);
+  return true;
 }
 
 // If the whole pool has failed, only candidates answer. They have their own pace, because the first
@@ -462,13 +520,21 @@ TimePoint Attachments::search_candidates(TimePoint now) {
     return no_deadline;
   }
   if (now >= candidate_attempt_time_) {
-    if (const auto candidate = cache_.select_candidate(entries_.get_addresses())) {
+    const AttachmentSet::Addresses held = entries_.get_addresses();
+    const std::optional<Address> standby = cold_standby_.get_address();
+    if (const auto candidate =
+            candidate_attempt_count_ == 0 && standby && std::ranges::count(held, *standby) == 0
+                ? standby
+                : cache_.select_candidate(held)) {
       entries_.add_entry({.address = *candidate, .keepalive_time = now});
     }
+    // The first may have failed with the pool, or be unaware of the failure.
     candidate_attempt_time_ =
-        now +
-        candidate_backoff.draw_delay(
-            context_.random, candidate_attempt_count_ / int{SupernodeCache::candidates_max}, 0.5);
+        candidate_attempt_count_ == 0
+            ? now
+            : now + candidate_backoff.draw_delay(
+                        context_.random,
+                        candidate_attempt_count_ / int{SupernodeCache::candidates_max}, 0.5);
     candidate_attempt_count_ += candidate_attempt_count_ < UINT8_MAX ? 1 : 0;
   }
   return candidate_attempt_time_;

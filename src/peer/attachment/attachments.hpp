@@ -4,6 +4,7 @@
 #include "base/rate_limiter.hpp"
 #include "overlay/services.hpp"
 #include "peer/attachment/attachment_set.hpp"
+#include "peer/attachment/cold_standby.hpp"
 #include "peer/attachment/directory_fallback.hpp"
 #include "peer/attachment/forwarding_check.hpp"
 #include "peer/attachment/keepalive_schedule.hpp"
@@ -36,6 +37,8 @@ class Attachments final : public overlay::Component,
   std::vector<Address> list_candidates() const override {
     return {cache_.get_candidates().begin(), cache_.get_candidates().end()};
   }
+  std::optional<Address> get_cold_standby() const override { return cold_standby_.get_address(); }
+  void set_fast_detection(TimePoint now, bool is_enabled) override;
   void report_unresponsive(TimePoint now, const Address& supernode) override;
   void report_missing_relay(TimePoint now) override;
   void report_own_service(TimePoint now, const Address& address) override;
@@ -54,6 +57,7 @@ class Attachments final : public overlay::Component,
  private:
   void handle_message(TimePoint now, const link::Message& message) override;
   void handle_unknown_link(TimePoint now, const Address& address) override;
+  void handle_activation(TimePoint now, const Address& supernode);
   void start_session(TimePoint now);
   void end_session(TimePoint now, bool is_signing_out);
 
@@ -63,14 +67,17 @@ class Attachments final : public overlay::Component,
   bool is_disconnected() const;
   void handle_reconnection(TimePoint now);
   /// Each returns when it must be called again.
-  TimePoint ping_primary(TimePoint now);
+  TimePoint ping_attachments(TimePoint now);
   TimePoint upgrade_standby(TimePoint now);
   TimePoint search_supernodes(TimePoint now);
   TimePoint search_candidates(TimePoint now);
+  /// Returns whether the set has room, if need be without an attempt that is overdue.
+  bool try_free_entry(TimePoint now);
   Duration draw_search_delay();
   std::optional<Address> select_resume_supernode(TimePoint now);
   void publish_attachments(TimePoint now);
-  void publish_silence(TimePoint now);
+  void update_silence(TimePoint now);
+  void publish_shortage(TimePoint now);
   void publish_notice_route(TimePoint now);
   std::size_t get_target_count() const;
 
@@ -97,6 +104,7 @@ class Attachments final : public overlay::Component,
   AttachmentSet entries_;
   ForwardingCheck forwarding_check_;
   DirectoryFallback directory_fallback_;
+  ColdStandby cold_standby_{context_, port_, cache_};
   overlay::AddressList published_;
   TimePoint deadline_ = no_deadline;
   KeepaliveSchedule keepalives_;
@@ -127,6 +135,7 @@ class Attachments final : public overlay::Component,
   bool is_active_ = false;
   bool is_invisible_ = false;
   bool has_primary_ = false;
+  bool has_fast_detection_ = false;
 };
 
 }  // namespace cedarline::peer

@@ -18,7 +18,7 @@ constexpr Duration fetch_delay_per_supernode = 200ms;
 constexpr Duration fetch_postponement_max = 30s;
 /// Lets attaches that began together finish, so that one update names them all.
 constexpr Duration hint_update_delay = 150ms;
-/// Matters only if every supernode of the new hint fails too.
+/// From the second update in a row. The first may name a supernode that is about to fail too.
 constexpr Duration hint_update_interval = 3s;
 constexpr Duration failed_request_delay = 2s;
 /// While the attachments find the directory silent too. It spreads the updates at its return.
@@ -211,7 +211,10 @@ void DirectoryFallback::send_request(TimePoint now) {
           return;
         }
         silent_update_count_ = 0;
-        earliest_request_time_ = is_hint_update ? now + hint_update_interval : now;
+        earliest_request_time_ =
+            is_hint_update && std::exchange(hint_set_time_, now) > now - 2 * hint_update_interval
+                ? now + hint_update_interval
+                : now;
         supernode_count_ = std::max(supernode_count_, sample->supernode_count);
         update_pool_silence(now, *sample);
         set_location_hint(held, sample->supernodes);

@@ -64,6 +64,8 @@ class DirectoryFallback {
   TimePoint hint_update_time_ = no_deadline;
   TimePoint earliest_request_time_ = TimePoint::min();
   TimePoint hint_retry_time_ = TimePoint::min();
+  /// When an update of the hint last succeeded.
+  TimePoint hint_set_time_ = TimePoint::min();
   TimePoint request_time_ = TimePoint::min();
   /// Until then, the pool's size bounds the back-off. Only an attachment, of any session, sets it:
   /// the pool's size does not bound the number of clients that it has never served.

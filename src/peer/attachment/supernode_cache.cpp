@@ -50,6 +50,10 @@ void SupernodeCache::add_candidate(const Address& address) {
   candidates_.insert(candidates_.begin(), address);
 }
 
+void SupernodeCache::erase_candidate(const Address& address) {
+  candidates_.erase(std::ranges::remove(candidates_, address).begin(), candidates_.end());
+}
+
 std::optional<Address> SupernodeCache::select_candidate(std::span<const Address> held) {
   auto* candidate = std::ranges::find_if(
       candidates_, [&](const Address& address) { return !contains_address(held, address); });

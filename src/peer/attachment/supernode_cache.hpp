@@ -29,6 +29,7 @@ class SupernodeCache {
 
   /// Displaces the oldest candidate.
   void add_candidate(const Address& address);
+  void erase_candidate(const Address& address);
   std::span<const Address> get_candidates() const { return candidates_; }
   /// Returns each candidate in turn, except those in `held`.
   std::optional<Address> select_candidate(std::span<const Address> held);

@@ -273,7 +273,12 @@ void IndexConnection::update_record(TimePoint now, const crypto::Ticket& ticket)
       owner_.has_presence_key() &&
       servers.size() >
           std::min<std::size_t>(context_.config.policy.standby_count, attachments_max - 1);
-  const bool is_urgent = is_complete || state_.change == Granularity::content;
+  // After a total loss, callers may have no other way to find this client.
+  const bool is_unlocatable = state_.version.revision != 0 &&
+                              std::ranges::none_of(state_.published_leases, [&](Lease lease) {
+                                return std::ranges::count(servers, get_address(lease)) > 0;
+                              });
+  const bool is_urgent = is_complete || is_unlocatable || state_.change == Granularity::content;
   const TimePoint due_time =
       std::max(state_.publication_time + publication_interval_min,
                is_urgent ? now : state_.change_time + incomplete_record_delay);

@@ -179,12 +179,22 @@ bool Election::evaluate_mass_failure(TimePoint now, double supernodes_per_candid
                                      bool has_candidates) {
   shortage_seconds_ += (has_candidates ? 1 : 2) * to_seconds(promotion_time_constant);
   pool_uplink_kbps_ /= 2;
-  double probability = mass_failure_probability_min;
   if (now >= mass_failure_end_time_) {
     mass_failure_end_time_ = now + mass_failure_duration;
-    probability = std::clamp(supernodes_per_candidate / usable_candidate_share, probability, 1.0);
+    return is_replacement(now, supernodes_per_candidate);
   }
-  return is_qualified(now) && random_.draw_bernoulli(probability);
+  return is_qualified(now) && random_.draw_bernoulli(mass_failure_probability_min);
+}
+
+bool Election::is_replacement(TimePoint now, double supernodes_per_candidate) {
+  if (!is_qualified(now)) {
+    return false;
+  }
+  if (!replacement_rank_) {
+    replacement_rank_ = random_.draw_fraction();
+  }
+  return *replacement_rank_ <
+         std::max(supernodes_per_candidate / usable_candidate_share, mass_failure_probability_min);
 }
 
 bool Election::evaluate_surplus(TimePoint now, const PoolLoad& mean_load, std::size_t pool_size) {

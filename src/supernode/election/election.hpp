@@ -54,6 +54,8 @@ class Election {
   /// is unknown. Without `has_candidates`, a peer without history has no better one to wait for.
   bool evaluate_mass_failure(TimePoint now, double supernodes_per_candidate = 0,
                              bool has_candidates = true);
+  /// Returns whether this peer is qualified, and among those that would replace a failed pool.
+  bool is_replacement(TimePoint now, double supernodes_per_candidate);
   /// `waiting_load` is that of the clients that remember this peer as a supernode and ask it.
   bool evaluate_own_demand(TimePoint now, double waiting_load, Duration elapsed);
 
@@ -85,6 +87,8 @@ class Election {
   bool is_uplink_measured_ = true;
   /// The mean of the pool, as last observed; 0 for an empty pool.
   std::uint32_t pool_uplink_kbps_ = 0;
+  /// In [0, 1). It is drawn once, so that clients can learn the replacements before the failure.
+  std::optional<double> replacement_rank_;
   double deficit_ = 0;
   /// The integral of the deficit, capped at 1, over the current shortage.
   double shortage_seconds_ = 0;

@@ -51,6 +51,17 @@ void add_referrals(Random& random, const PoolView& view, const attachment::Attac
   }
 }
 
+void add_candidates(Random& random, const PoolGossip& gossip,
+                    attachment::AttachResponse& response) {
+  const auto sample =
+      gossip.get_candidates().sample_entries(random, attachment::candidates_max, gossip.get_view());
+  for (const CandidateTable::Entry& entry : sample) {
+    response.add_candidates(entry.address.to_integer());
+  }
+  response.set_has_cold_standby(!sample.empty() &&
+                                sample.front().candidacy == Candidacy::cold_standby);
+}
+
 Duration get_client_timeout(bool is_primary) {
   return is_primary ? attachment::primary_client_timeout : attachment::standby_client_timeout;
 }
@@ -184,10 +195,7 @@ void AttachmentHost::handle_attach(TimePoint now, const link::Message& message,
     add_referrals(context_.random, gossip_.get_view(), request, response);
   }
   if (request.needs_candidates()) {
-    for (const Address& address :
-         gossip_.get_candidates().sample_addresses(context_.random, attachment::candidates_max)) {
-      response.add_candidates(address.to_integer());
-    }
+    add_candidates(context_.random, gossip_, response);
   }
   if (was_primary && response.is_primary() && !response.should_leave()) {
     response.set_rebalance_target(select_rebalance_target(now).value_or(Address{}).to_integer());

@@ -31,6 +31,7 @@ class AttachmentHost final : public overlay::SupernodeHost {
     std::uint32_t supernode_count = 1;
     std::uint32_t epoch_floor = 0;
     LossCut loss_cut;
+    TimePoint replacement_end_time = TimePoint::min();
   };
 
   /// `port` is bound to Channel::attachment_server; its owner passes on the messages.
@@ -76,6 +77,9 @@ class AttachmentHost final : public overlay::SupernodeHost {
   const overlay::AttachedClient* find_client(UserId user) const override;
   void detach_superseded(TimePoint now, const link::SessionId& current) override;
   std::vector<Address> sample_supernodes(std::size_t count) override;
+  bool is_replacing_pool(TimePoint now) const override {
+    return now < parameters_.replacement_end_time;
+  }
   std::optional<Address> select_other_relay() override;
   std::uint32_t get_supernode_count() const override;
   TimePoint get_supernode_count_time() const override { return supernode_count_time_; }

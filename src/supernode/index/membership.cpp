@@ -11,6 +11,8 @@ constexpr std::size_t roster_size_max = batch_size_max / sizeof(Lease);
 constexpr Rate candidate_rate{.units_per_second = 20, .burst_units = 100};
 /// Of the pool gossip, and of another group's roster.
 constexpr std::size_t sample_size = 4;
+/// The same while a whole pool forms, and no member knows the others.
+constexpr std::size_t bootstrap_sample_size = 16;
 /// Of a member that does not answer. One that reaches it is enough.
 constexpr std::size_t prober_count = 3;
 constexpr Duration exclusion_duration = 30s;
@@ -78,7 +80,8 @@ void Membership::run_maintenance(TimePoint now, Duration own_delay) {
   }
   send_indirect_pings(now);
   if (now >= discovery_time_) {
-    discovery_time_ = now + (is_joining(now) ? ping_interval / 8 : ping_interval / 2);
+    const Duration interval = is_joining(now) ? ping_interval / 8 : ping_interval / 2;
+    discovery_time_ = is_bootstrapping(now) ? now : now + interval;
     discover_members(now);
     absl::erase_if(peers_, [this](const auto& peer) {
       return !is_live(peer.first) || !get_own_group().contains(get_lease_position(peer.first));
@@ -88,7 +91,8 @@ void Membership::run_maintenance(TimePoint now, Duration own_delay) {
 }
 
 void Membership::discover_members(TimePoint now) {
-  const std::vector<Address> sample = host_.sample_supernodes(sample_size);
+  const std::vector<Address> sample =
+      host_.sample_supernodes(is_bootstrapping(now) ? bootstrap_sample_size : sample_size);
   for (const Address& address : sample) {
     // An outsider's view of the own group joins parts of it that do not know each other.
     if (address == sample.front() || !is_member(address)) {

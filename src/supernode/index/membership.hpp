@@ -113,6 +113,9 @@ class Membership {
   void handle_ping_timeout(TimePoint now, const Address& address, TimePoint send_time);
   void send_indirect_pings(TimePoint now);
   void ping_candidate(TimePoint now, const Address& address);
+  bool is_bootstrapping(TimePoint now) const {
+    return is_joining(now) && host_.is_replacing_pool(now);
+  }
   void discover_members(TimePoint now);
   /// Replaces the lease of `address` by `lease`, or erases it if that is 0.
   void set_lease(TimePoint now, const Address& address, Lease lease);

@@ -52,6 +52,13 @@ PoolLoad decode_load(const pool::Load& message) {
           1 + from_permille(message.reserve_permille(), slot_load_max)};
 }
 
+Candidacy decode_candidacy(const pool::Exchange& request) {
+  if (request.is_cold_standby()) {
+    return Candidacy::cold_standby;
+  }
+  return request.is_candidate() ? Candidacy::qualified : Candidacy::unqualified;
+}
+
 }  // namespace
 
 PoolGossip::PoolGossip(overlay::Context& context, AnswerHandler handle_answer,
@@ -127,12 +134,13 @@ void PoolGossip::add_listings(TimePoint now, std::span<const Address> queries,
   });
 }
 
-void PoolGossip::start_exchange(TimePoint now, const Address& partner, bool is_candidate) {
+void PoolGossip::start_exchange(TimePoint now, const Address& partner, Candidacy candidacy) {
   if (partner == own_address_) {
     return;
   }
   pool::Exchange request = own_load_ ? build_exchange(now) : pool::Exchange{};
-  request.set_is_candidate(is_candidate);
+  request.set_is_candidate(candidacy >= Candidacy::qualified);
+  request.set_is_cold_standby(candidacy == Candidacy::cold_standby);
   request.set_is_directory_silent(is_directory_silent_);
   const Duration exchange_timeout = compute_timeout(context_, 5, 3s);
   port_.send_request(now, port_.connect(now, partner), link::Channel::pool_gossip,
@@ -226,7 +234,7 @@ void PoolGossip::merge_request(TimePoint now, const link::Message& message,
       merge_entries(now, sender, request);
     }
   } else if (own_load_) {
-    candidates_.add_candidate(now, message.session->user, sender, request.is_candidate());
+    candidates_.add_candidate(now, message.session->user, sender, decode_candidacy(request));
   }
   merge_sender(now, sender, request);
 }

@@ -63,7 +63,7 @@ class PoolGossip final : private link::Handler {
   const std::optional<PoolLoad>& get_own_load() const { return own_load_; }
 
   void erase_expired_entries(TimePoint now);
-  void start_exchange(TimePoint now, const Address& partner, bool is_candidate);
+  void start_exchange(TimePoint now, const Address& partner, Candidacy candidacy);
 
   /// Returns at most one live supernode, preferably one whose entries the filter admits.
   std::vector<Address> sample_partner(TimePoint now) const;

@@ -21,6 +21,12 @@ constexpr std::uint32_t compute_capacity(const SupernodeConfig& limits) {
   return std::min(limits.capacity, std::max(limits.uplink_kbps / client_kbps_min, 1U));
 }
 
+/// Returns the most clients whose cold standby a candidate is: those that it admits in one burst.
+constexpr std::uint32_t compute_cold_capacity(const SupernodeConfig& limits) {
+  constexpr std::uint32_t cold_client_kbps = 20;
+  return std::min(limits.capacity, limits.uplink_kbps / cold_client_kbps);
+}
+
 /// Returns the primary client count above which the pool is short: 200, 80% of a smaller capacity,
 /// or what the uplink carries through a restart storm.
 constexpr double compute_shortage_count(const SupernodeConfig& limits) {
