@@ -171,8 +171,9 @@ Result<proto::IdentityKey> parse_identity_key(std::string_view pem, std::string_
 
 Result<IdentityClaims> verify_identity_token(const std::string& token, const IdentityKeys& keys,
                                              std::int64_t unix_time) {
-  Result<IdentityClaims> result =
-      make_token_error("no identity key of this network has signed the token");
+  Result<IdentityClaims> result = make_token_error(
+      "no identity key of this network has signed the token, or it has a "
+      "crit header or a typ other than JWT");
   // One public key may serve several issuers or audiences.
   for (auto key = keys.begin(); key != keys.end() && !result; ++key) {
     if (const auto claims = verify_signature(token, *key)) {

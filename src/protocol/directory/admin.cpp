@@ -78,14 +78,16 @@ Result<proto::Ban> parse_ban(std::string_view text) {
   const std::size_t slash = trimmed.find('/');
   const auto address = parse_address(trimmed.substr(0, slash) + ":1");
   proto::Ban ban;
-  // A mistyped address or range is also a valid user name, whose ban would have no effect.
+  // A mistyped address or range is also a valid user name, whose ban would have no effect. So
+  // such a name needs an @, which makes it contain a character that no address has.
   if (!address && slash == std::string::npos &&
       (std::ranges::count(trimmed, '.') < 2 ||
        trimmed.find_first_not_of("0123456789.-") != std::string::npos)) {
-    return crypto::normalize_user_name(trimmed).map([&](const std::string& name) {
-      ban.set_user_name(name);
-      return ban;
-    });
+    return crypto::normalize_user_name(trimmed.substr(trimmed.starts_with('@') ? 1 : 0))
+        .map([&](const std::string& name) {
+          ban.set_user_name(name);
+          return ban;
+        });
   }
   std::uint32_t length = ipv4_bit_count;
   if (!address ||

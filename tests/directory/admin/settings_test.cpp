@@ -137,6 +137,7 @@ TEST(Arguments, MistypedRangeIsNoUser) {
                            "10.0.0.1:7000", "10.0.0.1-10.0.0.9", "10.0.0.1-9", ""}) {
     EXPECT_FALSE(directory::parse_ban(text)) << text;
   }
+  EXPECT_EQ(directory::parse_ban("@1.2.3.4").value().user_name(), "1.2.3.4");
   EXPECT_EQ(directory::format_ban(directory::parse_ban(" 0.0.0.0/0 ").value()), "0.0.0.0/0");
 }
 
