@@ -35,7 +35,7 @@ def test_stopped_worker_is_lag_and_stopped_machine_is_a_freeze(tmp_path: Path) -
     prepare_swarm(tmp_path / "prepared", replica_count=1)
     freeze_part = tmp_path / "out/parts/freezes.jsonl.zst"
     shard_part = tmp_path / "out/parts/shard-0.jsonl.zst"
-    start_time = time.time() + 15
+    start_time = int(time.time()) + 15
     with start_cedarline("swarm", DEMO, *SMALL_POPULATION, "--set", "directory.replicas=1",
                          "--dir", tmp_path / "prepared", "--out", tmp_path / "out",
                          "--host-index", 0, "--host-count", 2, "--start-at", start_time) as swarm:
