@@ -207,6 +207,20 @@ TEST_F(PausedMachineTest, CallerNeitherConnectsToNorHearsAReplacedSessionThatIsC
   }
 }
 
+// journal/answer-permits.md
+TEST_F(PausedMachineTest, ExpectedFailureReplacedSessionCannotAnswerACallerThatWasPausedWithIt) {
+  start_ringing();
+  world.is_directory_up = false;
+  network.run_for(100ms);
+  Node* caller_node = std::exchange(caller.host.node, nullptr);
+  callee.pause_clocks(permit_wait);
+  caller.host.node = caller_node;
+  caller.clock_lag += permit_wait;
+  CallClient new_device(world, {3, 1}, "bob");
+  new_device.sign_in(list_supernodes(0));
+  EXPECT_EQ(run_command(callee, CommandKind::answer), ErrorCode::unknown_call);
+}
+
 TEST_F(PausedMachineTest, PermitThatIsInTransitDuringThePauseConfirmsNoAnswer) {
   start_ringing();
   callee.service_rtt = 600ms;
