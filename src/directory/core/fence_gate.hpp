@@ -16,7 +16,7 @@ inline void refuse_until_fenced(const ServiceContext& context, const Requester& 
   // A wait for a lease usually ends long before, when the absent members return.
   const Duration retry_after = remaining_time <= witness::witness_wait
                                    ? std::max<Duration>(remaining_time, 500ms)
-                                   : context.sampling_random.draw_duration(2s, 10s);
+                                   : context.sampling_random.draw_duration(1s, 3s);
   ++context.statistics.fence_refusal_count;
   context.sender.send_failure(requester, {ErrorCode::unavailable, retry_after});
 }

@@ -10,6 +10,7 @@ constexpr Duration directive_interval = 5s;
 constexpr Duration retransmission_interval = 1s;
 /// A member is absent when a directive follows this many unanswered ones.
 constexpr int unanswered_count_max = 3;
+constexpr Duration reboot_duration_max = 2min;
 /// How much longer each further rank waits before it does the work of the first.
 constexpr Duration rank_delay = directive_interval + 2s;
 
@@ -187,7 +188,11 @@ void RosterMonitor::poll_member(TimePoint now, std::size_t member_index, const I
   member.unanswered_count = std::min(member.unanswered_count, unanswered_count_max) + 1;
   member.sent_nonce = last_nonce_;
   member.send_time = now;
-  member.due_time = now + (member.is_absent() ? directive_interval : retransmission_interval);
+  // While takeovers wait for a quorum, a rebooting member's return is noticed within a second.
+  const bool is_awaited =
+      now < member.unanswered_since + reboot_duration_max && !has_fence_quorum();
+  member.due_time =
+      now + (member.is_absent() && !is_awaited ? directive_interval : retransmission_interval);
 }
 
 bool RosterMonitor::add_table_directives(TimePoint now, std::size_t member_index,

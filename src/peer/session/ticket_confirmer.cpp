@@ -47,9 +47,12 @@ void TicketConfirmer::handle_change(TimePoint now, overlay::Change change) {
   }
 }
 
+// An overdue resume shows a storm, in which the pool's size understates the number of clients.
 void TicketConfirmer::schedule_background_request(TimePoint now) {
   const std::uint32_t supernode_count =
-      std::clamp(session_.get_supernode_count_at_grant(), 1U, supernodes_per_roster);
+      has_asked_directory_
+          ? supernodes_per_roster
+          : std::clamp(session_.get_supernode_count_at_grant(), 1U, supernodes_per_roster);
   request_time_ =
       now + random_.draw_duration({}, supernode_count * background_window_per_supernode);
 }
