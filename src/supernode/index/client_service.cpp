@@ -186,10 +186,11 @@ bool ClientService::try_admit_subscriber(TimePoint now, Client& client, UserId u
 }
 
 // A backlog alone is no reason to send a client away: in a storm every server may have one, and a
-// move adds to it.
+// move adds to it. After a mass failure, the own group may have no other member that has loaded.
 bool ClientService::is_overloaded(TimePoint now, Duration delay_max) const {
   const Duration delay = messenger_.get_budget().get_delay();
-  return delay > delay_max && membership_.select_partner(now).delay < delay / 2;
+  return delay > delay_max && std::min(membership_.select_partner(now).delay,
+                                       sessions_.get_median_member_delay()) < delay / 2;
 }
 
 // The link has authenticated the session, and the group verifies the signatures.
@@ -325,6 +326,7 @@ void ClientService::run_maintenance(TimePoint now, bool is_sweep_due, Duration o
   }
   if (is_sweep_due) {
     update_confidence(now);
+    sessions_.update_median_member_delay();
     for (const UserId user : publications_.list_users()) {
       if (host_.find_client(user) == nullptr) {
         publications_.erase_record(user);

@@ -131,6 +131,21 @@ std::uint64_t GroupSessions::compute_unconfirmed_ranges(TimePoint now) const {
   return ranges;
 }
 
+// A loading member reports nothing of its uplink.
+void GroupSessions::update_median_member_delay() {
+  std::vector<Duration> delays;
+  for (const Session& session : sessions_) {
+    if (const Duration delay = session.member_delay_ms * 1ms;
+        session.member != Lease{} && session.member != membership_.get_own_lease() &&
+        session.lookup_member == session.member && delay < loading_delay) {
+      delays.push_back(delay);
+    }
+  }
+  const auto median = delays.begin() + std::ssize(delays) / 2;
+  std::ranges::nth_element(delays, median);
+  median_member_delay_ = delays.empty() ? Duration::max() : *median;
+}
+
 bool GroupSessions::is_served_locally(TimePoint now, const Session& session) const {
   return session.group.depth <= local_service_depth_max &&
          session.group == membership_.get_own_group() &&

@@ -39,6 +39,10 @@ class GroupSessions {
     return unloaded_count_ == 0 || now >= start_time_ + unconfirmed_duration_max;
   }
 
+  /// Returns the median of the delays that the other polled members report, as of the last sweep.
+  Duration get_median_member_delay() const { return median_member_delay_; }
+  void update_median_member_delay();
+
   pb::Response handle_updates(TimePoint now, const Address& sender, const pb::Updates& message);
   void handle_check(TimePoint now, const Address& sender, const pb::Check& check);
 
@@ -126,6 +130,7 @@ class GroupSessions {
   std::size_t unloaded_count_ = 0;
   /// When the own table was last current, or else the start.
   TimePoint local_service_time_;
+  Duration median_member_delay_ = Duration::max();
 };
 
 }  // namespace cedarline::presence

@@ -116,6 +116,41 @@ TEST_F(PresenceBacklogTest, ClientsThatASlowUplinkCannotCarrySubscribeElsewhere)
   EXPECT_EQ(count_displays(*this, Presence::online), user_count * (user_count - 1));
 }
 
+// As after a mass failure. The users are all of the other group, so it is slow only as their
+// server.
+TEST_F(PresenceBacklogTest, ClientsLeaveASlowServerThatIsAloneInItsGroup) {
+  constexpr std::size_t user_count = 120;
+  constexpr presence::Group lone_group{1, 1};
+  add_supernodes(24);
+  network.run_for(20s);
+  std::vector<std::size_t> lone_indexes;
+  std::vector<std::size_t> other_indexes;
+  for (std::size_t index = 0; index < supernodes.size(); ++index) {
+    (lone_group.contains(presence::get_position(supernodes[index].host.address)) ? lone_indexes
+                                                                                 : other_indexes)
+        .push_back(index);
+  }
+  supernodes[lone_indexes.front()].config.supernode.uplink_kbps = 256;
+  for (const std::size_t index : lone_indexes | std::views::drop(1)) {
+    supernodes[index].crash_process();
+  }
+  network.run_for(20s);
+  std::vector<std::string> names;
+  for (int index = 0; names.size() < user_count; ++index) {
+    const std::string name = "user" + std::to_string(index);
+    if (!lone_group.contains(presence::get_position(crypto::derive_user_id(name)))) {
+      std::ranges::for_each(names, [&](const std::string& other) { link_accounts(name, other); });
+      names.push_back(name);
+    }
+  }
+  for (std::size_t index = 0; index < user_count; ++index) {
+    add_device(names[index], {lone_indexes.front(), other_indexes[index % other_indexes.size()]});
+    network.run_for(200ms);
+  }
+  network.run_for(2 * presence::client_check_interval);
+  EXPECT_EQ(count_displays(*this, Presence::online), user_count * (user_count - 1));
+}
+
 // The pool has uplink to spare, but only a member can serve a group: journal/bug-K16.md
 TEST_F(PresenceBacklogTest, ExpectedFailureGroupWithOneSlowMemberShowsArrivingClientsInTime) {
   constexpr int user_count = 800;
