@@ -326,6 +326,7 @@ void SignInService::answer_challenge_request(TimePoint now, const PendingAccount
   response.mutable_challenge()->set_tag(tag.data(), tag.size());
   response.mutable_challenge()->set_admission_token(&token, sizeof(token));
   response.set_login_tag(to_underlying(derive_login_tag(owner_id)));
+  response.mutable_challenge()->set_hold_ms((now - pending.arrival_time) / 1ms);
   response.mutable_challenge()->set_clock_era(date->era);
   response.mutable_challenge()->set_command_time_ns(date->time.count());
   response.mutable_challenge()->set_has_uncertain_order(
@@ -425,7 +426,8 @@ void SignInService::send_grants(std::span<const GrantedSignIn> granted) {
                       .supernodes = decode_hint(row.hint),
                       .key_id = generation.id,
                       .chosen_presence = static_cast<Presence>(row.chosen_presence),
-                      .has_unread_inbox = row.has_unread_inbox != 0};
+                      .has_unread_inbox = row.has_unread_inbox != 0,
+                      .has_blocked_users = row.has_blocked_users != 0};
     extend_sample(grant.supernodes, sign_in->supernodes);
     if (const auto id = sign_in->new_device_id) {
       grant.device = {*id, context_.authority.derive_device_secret(generation, {row.user, *id})};

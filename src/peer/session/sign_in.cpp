@@ -30,8 +30,8 @@ static_assert(reconnection_grace < command_timeout, "only one attempt is repeate
 /// A challenge that takes longer was delayed by the directory, whose queues may have grown since
 /// the replicas were probed.
 constexpr Duration probe_rtt_lifetime = 500ms;
-/// A challenge dates the command to within its round trip. After a longer one, which may have
-/// included a pause of either end, the sign-in fetches a second.
+/// A challenge dates the command to within its round trip, less its wait for the log. After a
+/// longer one, which may have included a pause of either end, the sign-in fetches a second.
 constexpr Duration date_error_target = 900ms;
 /// While another login lies within that error, it fetches up to this many more, in case a delay
 /// ends.
@@ -511,9 +511,11 @@ std::optional<ErrorCode> SignIn::accept_challenge(TimePoint now, const Directory
   const bool is_first_date = next_request.clock_era() != progress_->challenge->clock_era();
   next_request.set_clock_era(progress_->challenge->clock_era());
   next_request.set_command_time_ns(progress_->challenge->command_time_ns());
+  const Duration transit_time =
+      std::max<Duration>(answer.round_trip - progress_->challenge->hold_ms() * 1ms, {});
   const Duration date_error =
-      is_first_date ? answer.round_trip
-                    : std::min<Duration>(answer.round_trip, next_request.date_error_ms() * 1ms);
+      is_first_date ? transit_time
+                    : std::min<Duration>(transit_time, next_request.date_error_ms() * 1ms);
   next_request.set_date_error_ms(date_error > date_error_target ? date_error / 1ms : 0);
   if (date_error > date_error_target &&
       (is_first_date || (progress_->challenge->has_uncertain_order() &&

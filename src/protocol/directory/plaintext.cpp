@@ -49,6 +49,7 @@ void write_grant(wire::Writer& writer, const SignInGrant& grant) {
   writer.write(grant.epoch, grant.login_tag, grant.session, grant.list_version, grant.epoch_floor,
                grant.supernode_count, grant.key_id, grant.chosen_presence, grant.presence_epoch,
                static_cast<std::uint8_t>(grant.has_unread_inbox),
+               static_cast<std::uint8_t>(grant.has_blocked_users),
                static_cast<std::uint8_t>(grant.supernodes.size()));
   for (const Address& supernode : grant.supernodes) {
     writer.write(supernode);
@@ -74,7 +75,8 @@ std::optional<SignInGrant> parse_grant(ByteView body) {
                     .key_id = reader.read<std::uint32_t>(),
                     .chosen_presence = reader.read<Presence>(),
                     .presence_epoch = reader.read<Epoch>(),
-                    .has_unread_inbox = reader.read<std::uint8_t>() != 0};
+                    .has_unread_inbox = reader.read<std::uint8_t>() != 0,
+                    .has_blocked_users = reader.read<std::uint8_t>() != 0};
   grant.supernodes.resize(reader.read<std::uint8_t>());
   for (Address& supernode : grant.supernodes) {
     supernode = reader.read_address();

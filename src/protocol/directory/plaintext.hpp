@@ -26,7 +26,7 @@ constexpr std::size_t get_page_size(bool is_block_list) {
 /// Bounds the plaintext of a failure, permit or location.
 inline constexpr std::size_t short_reply_size_max = 64;
 inline constexpr std::size_t challenge_reply_size_max =
-    short_reply_size_max + 24 + attachments_max * wire::address_size;
+    short_reply_size_max + 28 + attachments_max * wire::address_size;
 
 struct SessionPublicKeys {
   crypto::PublicKey exchange_key{};
@@ -85,10 +85,12 @@ struct SignInGrant {
   Epoch presence_epoch{};
   /// The account has missed calls or contact requests that no device has reported as events.
   bool has_unread_inbox = false;
+  /// If not, a device can ring through witnesses before it has read its lists.
+  bool has_blocked_users = true;
 };
 
 inline constexpr std::size_t grant_reply_size_max =
-    4 + crypto::certificate_size_max + 2 * sizeof(Credential) + 5 * sizeof(std::uint32_t) +
+    5 + crypto::certificate_size_max + 2 * sizeof(Credential) + 5 * sizeof(std::uint32_t) +
     2 * sizeof(Epoch) + sample_size_max * wire::address_size;
 
 struct Failure {
