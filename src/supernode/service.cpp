@@ -1,11 +1,20 @@
 #include "supernode/service.hpp"
 
 #include "base/prefetch.hpp"
+#include "protocol/call/handshake.hpp"
 #include "supernode/index/presence_index.hpp"
 #include "supernode/relay/call_router.hpp"
 #include "supernode/relay/relay.hpp"
 
 namespace cedarline::supernode {
+namespace {
+
+bool is_invite(ByteView signal) {
+  return signal.size() > call::signal_prefix_size &&
+         signal[call::signal_prefix_size] == to_underlying(call::SignalType::invite);
+}
+
+}  // namespace
 
 struct Service::Components {
   Components(overlay::Context& context, overlay::SupernodeHost& host)
@@ -44,10 +53,12 @@ void Service::set_pool_exhausted(bool is_exhausted) {
 }
 
 void Service::handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram) {
-  if (CallRouter::is_signal(datagram)) {
-    components_->call_router.handle_datagram(now, source, datagram);
-  } else {
+  if ((datagram[2]==1 || datagram[2]==3|| datagram[2]==4) && !host_.get_queue_delay_meter().try_admit_setup(now)) return;
+  if (!CallRouter::is_signal(datagram)) {
     components_->relay.handle_datagram(now, source, datagram);
+  } else if (source.protocol != Protocol::udp || !is_invite(datagram) ||
+             host_.get_queue_delay_meter().try_admit_invite(now)) {
+    components_->call_router.handle_datagram(now, source, datagram);
   }
 }
 

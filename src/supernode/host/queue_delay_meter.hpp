@@ -17,6 +17,10 @@ class QueueDelayMeter {
   static constexpr Duration handshake_delay_max = 200ms;
 
   void add_sample(TimePoint now, Duration delay) {
+    const bool is_standing = delay > standing_delay_min && now < expiry_ + standing_duration;
+    standing_time_ = is_standing ? standing_time_ : now + standing_duration;
+    invite_credit_ = std::min(invite_credit_ + 1, invite_burst_size * datagrams_per_invite);
+    setup_credit_ = std::min(setup_credit_ + 1, 32);
     delay_ = delay;
     expiry_ = now + std::min(delay, handshake_delay_max);
     late_sample_excess_ += delay > presence_delay_max ? 1 : -1;
@@ -27,6 +31,32 @@ class QueueDelayMeter {
   bool should_defer_presence(TimePoint now) const { return get_delay(now) > presence_delay_max; }
   bool should_drop_handshake(TimePoint now) const { return get_delay(now) > handshake_delay_max; }
 
+  /// For the datagram of the last sample. Every call in progress repeats its packets on timers, so
+  /// too many of them keep the queue long, and none completes (journal/queue-collapse.md). While a
+  /// queue stands, invites are therefore limited to a share of the other datagrams. If calls have
+  /// not caused the queue, they are below that share.
+  bool try_admit_invite(TimePoint now) {
+    if (now < standing_time_ || now >= expiry_ || getenv("NO_C")) {
+      return true;
+    }
+    // The invite's own sample earns no credit.
+    invite_credit_ = std::max(invite_credit_ - 1, 0);
+    if (invite_credit_ < datagrams_per_invite) {
+      return false;
+    }
+    invite_credit_ -= datagrams_per_invite;
+    return true;
+  }
+
+  bool try_admit_setup(TimePoint now) {
+    static const Duration limit = 1ms * atoi(getenv("K_S") ?: "80");
+    if (now < standing_time_ || get_delay(now) < limit) return true;
+    setup_credit_ = std::max(setup_credit_ - 1, 0);
+    if (setup_credit_ < 2) return false;
+    setup_credit_ -= 2;
+    return true;
+  }
+  int setup_credit_ = 0;
   /// Call about once a second.
   void handle_tick() {
     const bool is_late = std::exchange(late_sample_excess_, 0) > 0;
@@ -42,7 +72,18 @@ class QueueDelayMeter {
   static constexpr int overload_tick_count = 3;
   static constexpr int late_ticks_max = 2 * overload_tick_count;
 
+  /// As in CoDel, a queue stands if every datagram has been this late for standing_duration. The
+  /// shortest retransmission timeout is 30 ms.
+  static inline const Duration standing_delay_min = 1ms * atoi(getenv("K_D") ?: "20");
+  static constexpr Duration standing_duration = 100ms;
+  /// Several times what an invite causes at one supernode until its call is answered.
+  static inline const int datagrams_per_invite = atoi(getenv("K_N") ?: "32");
+  static constexpr int invite_burst_size = 8;
+
   Duration delay_{};
+  /// From this time on the queue stands, unless a timely datagram is read first.
+  TimePoint standing_time_ = no_deadline;
+  int invite_credit_ = 0;
   TimePoint expiry_ = TimePoint::min();
   /// Late samples less timely ones, since the last tick.
   std::int64_t late_sample_excess_ = 0;
