@@ -69,7 +69,7 @@ void LinkTable::send_transmission(TimePoint now, std::uint32_t request_id) {
       link == nullptr ? transmission.deadline
                       : std::min(transmission.deadline,
                                  now + std::max(connections_.get_rtt_estimator(link).get_retransmit_interval(
-                                           transmission.timeout_count), Duration(1ms*atoi(getenv("K_F")?:"0")*(1<<std::clamp(transmission.timeout_count-2,0,4)))));
+                                           transmission.timeout_count), Duration(1ms*atoi(([]{static const char* v=getenv("K_F");return v;}())?:"0")*(1<<std::clamp(transmission.timeout_count-2,0,4)))));
   timers_.emplace(transmission.timer, request_id);
   if (link == nullptr) {
     return;
@@ -169,7 +169,7 @@ void LinkTable::set_queue_delay(TimePoint now, Duration delay) {
 }
 
 bool LinkTable::try_postpone_retransmission(TimePoint now, std::uint32_t request_id) {
-  if (!backlog_.is_allocated() || getenv("NO_B")) {
+  if (!backlog_.is_allocated() || ([]{static const char* v=getenv("NO_B");return v;}())) {
     return false;
   }
   Transmission& transmission = *transmissions_.at(request_id);
@@ -186,7 +186,9 @@ bool LinkTable::try_postpone_retransmission(TimePoint now, std::uint32_t request
 }
 
 bool LinkTable::is_queued_copy(TimePoint now, const Message& message) {
-  return backlog_.is_allocated() && !getenv("NO_A") && message.request && message.source.protocol == Protocol::udp &&
+  static const Duration r = 1ms*atoi(([]{static const char* v=getenv("K_R");return v;}())?:"99999");
+  if (message.request && message.request->attempt > 1 && now - get_read_time(now) > r) return true;
+  return backlog_.is_allocated() && !([]{static const char* v=getenv("NO_A");return v;}()) && message.request && message.source.protocol == Protocol::udp &&
          !backlog_.get_mutable().try_add_request(now, *message.request);
 }
 

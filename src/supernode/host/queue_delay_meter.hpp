@@ -36,7 +36,7 @@ class QueueDelayMeter {
   /// queue stands, invites are therefore limited to a share of the other datagrams. If calls have
   /// not caused the queue, they are below that share.
   bool try_admit_invite(TimePoint now) {
-    if (now < standing_time_ || now >= expiry_ || getenv("NO_C")) {
+    if (now < standing_time_ || now >= expiry_ || ([]{static const char* v=getenv("NO_C");return v;}())) {
       return true;
     }
     // The invite's own sample earns no credit.
@@ -49,8 +49,9 @@ class QueueDelayMeter {
   }
 
   bool try_admit_setup(TimePoint now) {
-    static const Duration limit = 1ms * atoi(getenv("K_S") ?: "80");
+    static const Duration limit = 1ms * atoi(([]{static const char* v=getenv("K_S");return v;}()) ?: "80");
     if (now < standing_time_ || get_delay(now) < limit) return true;
+    if (([]{static const char* v=getenv("K_ALL");return v;}())) return false;
     setup_credit_ = std::max(setup_credit_ - 1, 0);
     if (setup_credit_ < 2) return false;
     setup_credit_ -= 2;
@@ -74,10 +75,10 @@ class QueueDelayMeter {
 
   /// As in CoDel, a queue stands if every datagram has been this late for standing_duration. The
   /// shortest retransmission timeout is 30 ms.
-  static inline const Duration standing_delay_min = 1ms * atoi(getenv("K_D") ?: "20");
+  static inline const Duration standing_delay_min = 1ms * atoi(([]{static const char* v=getenv("K_D");return v;}()) ?: "20");
   static constexpr Duration standing_duration = 100ms;
   /// Several times what an invite causes at one supernode until its call is answered.
-  static inline const int datagrams_per_invite = atoi(getenv("K_N") ?: "32");
+  static inline const int datagrams_per_invite = atoi(([]{static const char* v=getenv("K_N");return v;}()) ?: "32");
   static constexpr int invite_burst_size = 8;
 
   Duration delay_{};
