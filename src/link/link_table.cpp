@@ -68,8 +68,8 @@ void LinkTable::send_transmission(TimePoint now, std::uint32_t request_id) {
   transmission.timer =
       link == nullptr ? transmission.deadline
                       : std::min(transmission.deadline,
-                                 now + std::max(connections_.get_rtt_estimator(link).get_retransmit_interval(
-                                           transmission.timeout_count), Duration(1ms*atoi(([]{static const char* v=getenv("K_F");return v;}())?:"0")*(1<<std::clamp(transmission.timeout_count-2,0,4)))));
+                                 now + connections_.get_rtt_estimator(link).get_retransmit_interval(
+                                           transmission.timeout_count));
   timers_.emplace(transmission.timer, request_id);
   if (link == nullptr) {
     return;
@@ -160,47 +160,12 @@ ResponseCallback LinkTable::finish_transmission(std::uint32_t request_id) {
   return std::move(entry.mapped()->callback);
 }
 
-void LinkTable::set_queue_delay(TimePoint now, Duration delay) {
-  if (delay < SocketBacklog::delay_min) {
-    backlog_.reset();
-  } else {
-    backlog_.get_mutable().add_sample(now, delay);
-  }
-}
-
-bool LinkTable::try_postpone_retransmission(TimePoint now, std::uint32_t request_id) {
-  if (!backlog_.is_allocated() || ([]{static const char* v=getenv("NO_B");return v;}())) {
-    return false;
-  }
-  Transmission& transmission = *transmissions_.at(request_id);
-  const Duration timeout =
-      connections_.get_rtt_estimator(connections_.find_link(transmission.link))
-          .get_retransmit_timeout();
-  if (transmission.attempt == 0 || get_read_time(now) >= transmission.last_send_time + timeout) {
-    return false;
-  }
-  timers_.erase({transmission.timer, request_id});
-  transmission.timer = std::min(transmission.deadline, now + timeout);
-  timers_.emplace(transmission.timer, request_id);
-  return true;
-}
-
-bool LinkTable::is_queued_copy(TimePoint now, const Message& message) {
-  static const Duration r = 1ms*atoi(([]{static const char* v=getenv("K_R");return v;}())?:"99999");
-  if (message.request && message.request->attempt > 1 && now - get_read_time(now) > r) return true;
-  return backlog_.is_allocated() && !([]{static const char* v=getenv("NO_A");return v;}()) && message.request && message.source.protocol == Protocol::udp &&
-         !backlog_.get_mutable().try_add_request(now, *message.request);
-}
-
 void LinkTable::handle_timeout(TimePoint now) {
   connections_.erase_idle_links(now);
   while (poll_timeout() <= now) {
     const std::uint32_t request_id = timers_.begin()->second;
     Transmission& transmission = *transmissions_.at(request_id);
     if (now < transmission.deadline) {
-      if (try_postpone_retransmission(now, request_id)) {
-        continue;
-      }
       increment_saturating(transmission.timeout_count);
       // Other channels are left out: a supernode that was paused would reset all its links at once.
       if (transmission.destination == Channel::attachment_server) {
@@ -290,8 +255,7 @@ bool LinkTable::handle_frame(TimePoint now, Link& link, FrameType type, wire::Re
     handle_response(now, link, *message.request, message.payload);
   } else if (!link.is_initiator && !link.has_remote_session && !is_open_without_ticket(channel)) {
     ++drops_.unauthenticated;
-  } else if (Handler* handler = handlers_.find_handler(channel);
-             handler != nullptr && !is_queued_copy(now, message)) {
+  } else if (Handler* handler = handlers_.find_handler(channel)) {
     current_request_ = message.request ? &*message.request : nullptr;
     handler->handle_message(now, message);
     current_request_ = nullptr;

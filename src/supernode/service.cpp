@@ -53,11 +53,10 @@ void Service::set_pool_exhausted(bool is_exhausted) {
 }
 
 void Service::handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram) {
-  if ((datagram[2]==3 || (!([]{static const char* v=getenv("K_SIG");return v;}()) && (datagram[2]==1 || datagram[2]==4))) && !host_.get_queue_delay_meter().try_admit_setup(now)) return;
   if (!CallRouter::is_signal(datagram)) {
     components_->relay.handle_datagram(now, source, datagram);
-  } else if (source.protocol != Protocol::udp || !is_invite(datagram) ||
-             host_.get_queue_delay_meter().try_admit_invite(now)) {
+  } else if (source.protocol != Protocol::udp ||
+             host_.get_queue_delay_meter().try_admit_signal(now, is_invite(datagram))) {
     components_->call_router.handle_datagram(now, source, datagram);
   }
 }

@@ -1,6 +1,8 @@
 // A serving supernode and its clients: admission, rebalancing, isolation and handover.
 #include <gmock/gmock.h>
 
+#include "protocol/call/datagrams.hpp"
+#include "protocol/call/handshake.hpp"
 #include "supernode/pool/quota.hpp"
 #include "support/attachment_network.hpp"
 
@@ -90,6 +92,56 @@ TEST_F(ServiceTest, LongQueueDropsHandshakesButNotPacketsOfOpenLinks) {
   EXPECT_TRUE(is_admitted(link::DatagramType::to_responder));
   network.run_for(1s);
   EXPECT_TRUE(is_admitted(link::DatagramType::hello));
+}
+
+struct SignalSheddingTest : ServiceTest {
+  /// Delivers 20 signals in 20 ms, each after `other_count` other datagrams, to a queue that has
+  /// had `delay` for `queue_age`. Returns how many the call router has answered.
+  int count_answered_signals(call::SignalType type, Duration delay, Duration queue_age,
+                             int other_count = 0) {
+    network.run_for(10s);
+    Supernode& supernode = *machine.peer->supernode;
+    for (; queue_age > 0s; queue_age -= 10ms) {
+      supernode.set_queue_delay(network.now, delay);
+      network.run_for(10ms);
+    }
+    const Endpoint caller{{0x0a630001, 5000}, Protocol::udp};
+    int answer_count = 0;
+    network.filter = [&](test::Packet& packet) {
+      answer_count += packet.destination == caller ? 1 : 0;
+      return true;
+    };
+    const Bytes payload(call::notice_size, to_underlying(type));
+    for (int index = 0; index < signal_count; ++index) {
+      for (int sample = 0; sample <= other_count; ++sample) {
+        supernode.set_queue_delay(network.now, delay);
+      }
+      const call::RelayDatagram signal{
+          .type = call::RelayType::signal, .user = UserId{7}, .payload = payload};
+      supernode.handle_datagram(network.now, caller, call::encode_datagram(signal).get_view());
+      network.run_for(1ms);
+    }
+    network.run_for(1s);
+    network.filter = {};
+    return answer_count;
+  }
+
+  static constexpr int signal_count = 20;
+  Machine& machine = *add_supernodes(1).front();
+};
+
+TEST_F(SignalSheddingTest, StandingQueueOfInvitesDelaysNewCallsOnly) {
+  EXPECT_LT(count_answered_signals(call::SignalType::invite, 50ms, 200ms), signal_count / 2);
+  EXPECT_EQ(count_answered_signals(call::SignalType::packet, 50ms, 200ms), signal_count);
+}
+
+TEST_F(SignalSheddingTest, QueueOfOtherDatagramsOrAStallDropsNoInvite) {
+  EXPECT_EQ(count_answered_signals(call::SignalType::invite, 200ms, 1s, 40), signal_count);
+  EXPECT_EQ(count_answered_signals(call::SignalType::invite, 2s, 0s), signal_count);
+}
+
+TEST_F(SignalSheddingTest, LongStandingQueueDropsEverySignal) {
+  EXPECT_EQ(count_answered_signals(call::SignalType::packet, 300ms, 200ms, 40), 0);
 }
 
 TEST_F(ServiceTest, ClientsSpreadToNewSupernodes) {
