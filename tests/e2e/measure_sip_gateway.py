@@ -21,6 +21,7 @@ import socket
 import struct
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import psutil
@@ -115,7 +116,11 @@ def start_sipp(network: Network, role: str, port: int, options: argparse.Namespa
 def start_gateways(network: Network, call_count: int) -> list[Gateway]:
     callers = [f"caller{index + 1}" for index in range(call_count)]
     callees = [f"callee{index + 1}" for index in range(call_count)]
-    create_accounts(network, *callers, *callees)
+    users = callers + callees
+    creator_count = min(len(os.sched_getaffinity(0)), len(users))
+    with ThreadPoolExecutor(creator_count) as executor:
+        list(executor.map(lambda index: create_accounts(network, *users[index::creator_count]),
+                          range(creator_count)))
     trunks = [(5070, "".join(map(format_line, callers))),
               (5080, "".join(format_line(user, number=user) for user in callees))]
     gateways = []

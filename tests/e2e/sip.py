@@ -33,7 +33,7 @@ def format_line(user: str, number: str = "") -> str:
 
 
 def create_accounts(network: Network, *users: str) -> None:
-    peer = network.start_peer("account creator")
+    peer = network.start_peer(f"creator of {users[0]}")
     for user in users:
         peer.run_command("create_account", user=user, password=make_password(user))
     peer.stop_process()
