@@ -26,6 +26,7 @@ Speex without its suppressor reached 31 dB at 120 ms, and a 400 ms filter was wo
 
 **Choice: WebRTC.** I had expected to choose Speex, which has the same version in Debian 12 and 13. But a USB microphone and a built-in loudspeaker have separate clocks, and
 then Speex hardly works. WebRTC costs one conditional block, because Debian 13 has version 1.3. The unit tests pass with both. Its state exists only during a call.
+The idle client then had 11.5 to 11.6 MiB resident (12.0 to 12.2 MB), of which this library has 0.3 MB. The linker's `--gc-sections` saved only 7 kB.
 
 ## The delay
 

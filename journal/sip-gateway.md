@@ -16,10 +16,13 @@ That version is a snapshot of 2011 with security patches, so I read the paths th
 
 | Finding | Response |
 |---|---|
-| `nta` answers a malformed request by itself, at the `maddr`, `received` or host of its Via. `tport_resolve` calls a blocking `getaddrinfo` on that, and asserts the length of an IPv6 reference. One datagram can abort the process | The Via parser is wrapped, and accepts only IP addresses there. A hook after the whole message would miss truncated ones |
+| `nta` answers a malformed request by itself, at the `maddr`, `received` or host of its Via. `tport_resolve` calls a blocking `getaddrinfo` on that, so one datagram can stall all signalling. I also expected an abort from a long IPv6 reference, but that is validated first | The Via parser is wrapped, and accepts only IP addresses there. A hook after the whole message would miss truncated ones |
 | `sdp_parse` does not return from `m=audio 9 X a "b`, and allocates meanwhile | `sdp.cpp` parses the five kinds of line that the gateway needs |
 | An ACK without the INVITE's branch searches for the INVITE, and asserts that it is found | The branch is passed |
 | A dialog also matches a request without the local tag | The gateway refuses that |
+
+A throwaway script sent mutated requests and responses, with and without credentials, to a gateway whose own code had ASan and UBSan, in an empty network
+namespace. It found no crash or stall.
 
 The gateway uses Sofia's digest functions, with its own nonces: they are bound to the source address, so only a sender who receives responses can use up that address's limit of failures.
 

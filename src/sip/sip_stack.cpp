@@ -21,8 +21,8 @@
 namespace cedarline::sip {
 namespace {
 
-/// Sofia answers malformed requests by itself, at the host that their Via names. It resolves a name
-/// there with a blocking call, and aborts on a long IPv6 reference. So each Via must name an IP.
+/// Sofia responds at the host that a request's Via names, and resolves a name there with a blocking
+/// call, which would let anyone stall the gateway. So each Via must name an IP, and no `maddr`.
 issize_t parse_via(su_home_t* home, msg_header_t* header, char* text, isize_t size) {
   header->sh_class = sip_via_class;
   const issize_t result = sip_via_class->hc_parse(home, header, text, size);

@@ -4,6 +4,7 @@ import array
 import itertools
 import math
 import random
+import socket
 import wave
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -315,17 +316,20 @@ def test_call_of_a_restarted_phone_ends(network: Network) -> None:
     bob.wait_for_event("call_ended", call_id=call_id)
 
 
-def test_malformed_requests_do_not_stop_the_gateway(network: Network) -> None:
+def test_malformed_requests_and_a_second_gateway_are_refused(network: Network) -> None:
     gateway = Gateway(network, format_phone("ann"))
     phone = UserAgent(network, "ann")
     phone.open_dialog("bob")
-    long_host = f"[{'1' * 300}]"
-    # Sofia aborts if it answers to such a host.
-    for parameter in ("maddr", "received"):
-        for name in ("Via", "v"):
-            phone.send_message("OPTIONS sip:bob@example SIP/3.0", {
-                name: f"SIP/2.0/UDP {phone.host};{parameter}={long_host}", **phone.dialog,
-                "CSeq": "1 OPTIONS"})
+    # A response at this socket would show that the gateway has resolved a name from the request.
+    named_host = network.enter_context(socket.socket(type=socket.SOCK_DGRAM))
+    named_host.bind(("127.0.0.1", 0))
+    port = named_host.getsockname()[1]
+    for name, version, host in itertools.product(("Via", "v"), ("2.0", "3.0"), (
+            f"localhost:{port}", f"{phone.ip}:{port};maddr=localhost",
+            f"{phone.ip}:{port};received=localhost")):
+        phone.send_message(f"OPTIONS sip:bob@example SIP/{version}",
+                           {name: f"SIP/2.0/UDP {host}", **phone.dialog, "CSeq": "0 OPTIONS"})
+    assert not list(receive_datagrams(named_host, 0.5))
     assert phone.run_request("OPTIONS", Subject="x" * 20_000,
                              Via=f"SIP/2.0/UDP {phone.host};branch=z9hG4bK1").status == 413
     # Sofia's SDP parser never returns from this.
@@ -334,14 +338,11 @@ def test_malformed_requests_do_not_stop_the_gateway(network: Network) -> None:
     generator = random.Random(1)
     for size in range(200):
         phone.rtp_socket.sendto(bytes([size % 3]) + generator.randbytes(size), gateway.address)
-    assert phone.run_request("OPTIONS", Via="SIP/2.0/UDP a.invalid;branch=z9hG4bK2").status == 200
+    assert phone.run_request("OPTIONS", Via="SIP/2.0/UDP localhost;branch=z9hG4bK2").status == 200
     assert phone.register().status == 200
-    gateway.stop_process()
 
-
-def test_second_gateway_is_refused(network: Network) -> None:
-    gateway = Gateway(network, format_phone("ann"))
     text = gateway.config_file.read_text()
     gateway.config_file.write_text(text.replace('"gateway1"', '"other"'))
     result = run_cedarline("sip-gateway", "--config", gateway.config_file)
     assert result.returncode == 2 and "Address already in use" in result.stderr
+    gateway.stop_process()
