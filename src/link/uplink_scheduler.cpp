@@ -32,7 +32,9 @@ std::size_t UplinkScheduler::transmit_datagram(const Endpoint& destination, Byte
   sent_rates_.total_kbps += rate_increase;
   if (traffic_class == TrafficClass::presence) {
     sent_rates_.presence_kbps += rate_increase;
-  } else if (traffic_class && traffic_class != TrafficClass::relayed_audio) {
+  } else if (traffic_class == TrafficClass::relayed_audio) {
+    relayed_byte_count_ += wire_size;
+  } else if (traffic_class) {
     sent_rates_.signalling_kbps += rate_increase;
   }
   if (send_observer_) {
@@ -88,6 +90,8 @@ void UplinkScheduler::send_in_class(const Endpoint& destination, ByteView datagr
     queue.datagrams.get_mutable().push_back(
         {destination, now_ + queue_delay_max, to_bytes(datagram)});
     ++queued_count_;
+  } else {
+    ++shed_datagram_count_;
   }
 }
 
@@ -104,6 +108,7 @@ void UplinkScheduler::advance_time(TimePoint now) {
            queue.datagrams->front().expiry < now) {
       queue.datagrams.get_mutable().pop_front();
       --queued_count_;
+      ++shed_datagram_count_;
     }
   }
   while (queued_count_ > 0 && idle_time_ <= now + get_burst_duration()) {

@@ -57,6 +57,9 @@ class UplinkScheduler final : public Transport {
   std::uint32_t get_uplink_kbps() const { return uplink_kbps_; }
   /// With IP and transport headers.
   std::uint64_t get_sent_byte_count() const { return sent_byte_count_; }
+  std::uint64_t get_relayed_byte_count() const { return relayed_byte_count_; }
+  /// Of the datagrams that found their queue full, or expired in it.
+  std::uint64_t get_shed_datagram_count() const { return shed_datagram_count_; }
   const SentRates& get_sent_rates() const { return sent_rates_; }
 
   /// The rate that would clear a lasting backlog of presence, or 0. The relay leaves it free.
@@ -99,6 +102,8 @@ class UplinkScheduler final : public Transport {
   RateLimiter unpaced_charge_limiter_;
   bool is_pacing_ = true;
   std::uint64_t sent_byte_count_ = 0;
+  std::uint64_t relayed_byte_count_ = 0;
+  std::uint64_t shed_datagram_count_ = 0;
   SentRates sent_rates_;
   double presence_demand_kbps_ = 0;
   TimePoint rate_decay_time_;

@@ -8,6 +8,7 @@
 #include "base/address.hpp"
 #include "base/constants.hpp"
 #include "cedarline/types.hpp"
+#include "overlay/service_metrics.hpp"
 
 namespace cedarline::overlay {
 
@@ -64,6 +65,6 @@ struct ServiceRefused {
 
 using Trace =
     std::variant<DirectoryAttemptStarted, DirectoryDatagramSent, AttachmentsChanged, CallAnswered,
-                 MediaPathChanged, AudioRateChanged, OverloadExit, ServiceRefused>;
+                 MediaPathChanged, AudioRateChanged, OverloadExit, ServiceRefused, Activity>;
 
 }  // namespace cedarline::overlay

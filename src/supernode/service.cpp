@@ -18,12 +18,14 @@ bool is_invite(ByteView signal) {
 
 struct Service::Components {
   Components(overlay::Context& context, overlay::SupernodeHost& host)
-      : relay(context, host),
+      : observer(context.observer),
+        relay(context, host),
         call_router(
             context, host, relay,
             [this](UserId user) { return presence_index.find_invisible_attachments(user); }),
         presence_index(context, host) {}
 
+  overlay::Observer& observer;
   Relay relay;
   CallRouter call_router;
   PresenceIndex presence_index;
@@ -46,6 +48,14 @@ void Service::start_draining(TimePoint now) {
 
 void Service::set_pool_utilization(double utilization) {
   components_->relay.set_pool_utilization(utilization);
+}
+
+void Service::read_metrics(TimePoint now, overlay::ServiceMetrics& metrics) {
+  metrics.attached_client_count = host_.get_clients().get_client_count();
+  metrics.free_slot_count = host_.get_free_slot_count();
+  metrics.socket_queue_delay = host_.get_queue_delay_meter().get_delay(now);
+  metrics.reservation_count = components_->relay.get_reservation_count();
+  metrics.relayed_call_count = components_->relay.get_call_count();
 }
 
 void Service::set_pool_exhausted(bool is_exhausted) {
@@ -116,6 +126,8 @@ void Service::handle_client_attached(TimePoint now, const overlay::AttachedClien
 
 void Service::handle_client_detached(TimePoint now, const overlay::AttachedClient& client,
                                      overlay::DetachReason reason) {
+  components_->observer.handle_trace(static_cast<overlay::Activity>(
+      to_underlying(overlay::Activity::client_moved) + to_underlying(reason)));
   for (auto* component : components_->by_priority) {
     component->handle_client_detached(now, client, reason);
   }

@@ -18,6 +18,7 @@ class Service final : public overlay::Component, private AttachmentHost::Listene
   void start_draining(TimePoint now);
   void set_pool_utilization(double utilization);
   void set_pool_exhausted(bool is_exhausted);
+  void read_metrics(TimePoint now, overlay::ServiceMetrics& metrics);
   /// See Peer::prefetch_state.
   void prefetch_state(int depth, std::optional<UserId> sender, PrefetchBatch& batch) const;
 

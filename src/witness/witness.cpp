@@ -230,6 +230,7 @@ void Witness::handle_request(TimePoint now, const Endpoint& source, const Witnes
   if (!(proof ? confirmation_limiter_ : permit_limiter_)
            .try_consume(now, scale_burst(proof ? confirmation_rate : permit_rate, question.nonce),
                         source.address.ip)) {
+    environment_.observer.handle_trace(overlay::Activity::witness_request_dropped);
     return;
   }
   if (proof && !verify_ticket_proof(environment_.suite, network_.ticket_keys, *proof, question)) {
@@ -238,6 +239,10 @@ void Witness::handle_request(TimePoint now, const Endpoint& source, const Witnes
   }
   const Verdict verdict = proof ? judge_confirmation(question, proof->ticket.claims)
                                 : judge_ring(now, *membership, question);
+  using enum overlay::Activity;
+  const auto [grant, refusal] = proof ? std::pair(confirmation_granted, confirmation_refused)
+                                      : std::pair(permit_granted, permit_refused);
+  environment_.observer.handle_trace(verdict == Verdict::granted ? grant : refusal);
   const WitnessAnswer answer{
       request.token, sign_attestation(environment_.suite, get_keys(), question, request.roster,
                                       verdict, membership->lease.get_remaining_time(now) > 0s)};

@@ -247,6 +247,8 @@ void Relay::handle_message(TimePoint now, const link::Message& message) {
     }
     call::ReservationResult result;
     result.set_is_granted(is_admitted || is_owner);
+    context_.observer.handle_trace(result.is_granted() ? overlay::Activity::reservation_granted
+                                                       : overlay::Activity::reservation_refused);
     if (!result.is_granted()) {
       result.set_is_pool_exhausted(is_pool_exhausted_);
       result.set_alternative(host_.select_other_relay().value_or(Address{}).to_integer());

@@ -44,6 +44,7 @@ class Relay final : public overlay::SupernodeComponent, private link::Handler {
   /// Whether the pool has too few candidates to replace its supernodes. Refusals then say so.
   void set_pool_exhausted(bool is_exhausted) { is_pool_exhausted_ = is_exhausted; }
   std::size_t get_reservation_count() const { return reservations_.size(); }
+  int get_call_count() const { return active_count_; }
 
  private:
   struct End {
