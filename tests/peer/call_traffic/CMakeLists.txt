@@ -1,0 +1,1 @@
+cedarline_add_test(call_traffic_test cedarline_directory_core cedarline_peer)
