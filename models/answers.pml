@@ -7,6 +7,7 @@
  * Either of two proofs confirms an answer: a permit that was requested after it, or the caller's
  * clock. The callee keeps a lower bound on that clock, from the caller's timestamps, and dates each
  * request with it. The caller accepts an answer that arrives within a lifetime of that date.
+ * The callee repeats its answer with the date of each permit that arrives later.
  *
  * Requests are numbered. Every message is delayed for any time, or lost.
  *
@@ -110,6 +111,7 @@ end:
        first_fresh_number = request_count + 1;
        answer_date = permit_date
      }
+  :: has_command -> answer_date = permit_date
   :: atomic { has_command && (HAS_FRESH_PERMIT || is_accepted) -> assert(!is_command_stale); break }
   od
 }

@@ -42,11 +42,11 @@ inline constexpr Duration reply_deadline = 5s;
 inline constexpr Duration command_timeout = 4500ms;
 static_assert(command_timeout < reply_deadline);
 /// On the callee's clock, from when it sent the request.
-inline constexpr Duration permit_lifetime = 2s;
+inline constexpr Duration permit_lifetime = 3s;
 /// The most that any clock runs fast or slow, in parts per million.
 inline constexpr std::int64_t clock_drift_ppm_max = 10'000;
 /// On a replica's clock, from when it applied the permit.
-inline constexpr Duration permit_wait = 2100ms;
+inline constexpr Duration permit_wait = 3100ms;
 static_assert(permit_wait * (1'000'000 - clock_drift_ppm_max) >
               permit_lifetime * (1'000'000 + clock_drift_ppm_max));
 static_assert(permit_wait < command_timeout);

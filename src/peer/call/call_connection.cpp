@@ -31,7 +31,8 @@ CallConnection::CallConnection(CallContext& context, TimePoint now, UserId remot
       selector_(paths_, now),
       reserver_(context, paths_, std::bind_front(&CallConnection::set_observed_address, this)),
       puncher_(paths_),
-      is_first_relay_trusted_(handshake.first_relay.is_provisional) {
+      is_first_relay_trusted_(handshake.first_relay.is_provisional),
+      is_first_relay_reachable_(handshake.first_relay.is_reachable) {
   const FirstRelay& first_relay = handshake.first_relay;
   state_.local.owns_all_relays = !paths_.is_caller() && !context.peer.config.allows_direct_media;
   router_.get_signals().set_address_hidden(!paths_.is_caller());
@@ -62,7 +63,7 @@ void CallConnection::send_invite_reply(TimePoint now, const ReturnRoute& route, 
 
 void CallConnection::handle_invite_notice(TimePoint now, const Endpoint& source,
                                           const call::MediaDatagram& notice) {
-  if (notice.is_forwarded()) {
+  if (notice.is_forwarded() && context_.peer.config.allows_direct_media) {
     return;
   }
   if (source.protocol == Protocol::udp && observed_address_ == Address{}) {
@@ -72,6 +73,8 @@ void CallConnection::handle_invite_notice(TimePoint now, const Endpoint& source,
   if (relay != nullptr && !relay->has_relay_answered && relay->remote.address == source.address) {
     relay->remote = source;
     relay->cookie = notice.cookie;
+    relay->proxy = notice.forwarder;
+    relay->proxy_time = now;
     relay->has_relay_answered = is_first_relay_trusted_ = true;
   }
 }
@@ -86,7 +89,7 @@ void CallConnection::reveal_address(TimePoint now) {
   if (!state_.local.owns_all_relays) {
     state_.accept_remote_relays(now, paths_);
     router_.get_signals().set_address_hidden(false);
-    punches_before_ring_ = get_typical_rtt().get_rtt() > prompt_rtt_max || reserver_.is_pool_full();
+    punches_before_ring_ = paths_.is_distant() || reserver_.is_pool_full();
   }
 }
 
@@ -164,6 +167,7 @@ void CallConnection::handle_relay_notice(TimePoint now, Path& path, const Endpoi
     }
   } else if (notice.type == call::MediaType::unknown_reservation) {
     is_first_relay_trusted_ &= path.id != PathId::first_relay;
+    is_first_relay_reachable_ &= is_first_relay_trusted_;
     if (path.is_confirmed() || (path.is_own && !path.is_provisional)) {
       path.is_revoked = true;
     } else if (!path.is_own) {
@@ -274,10 +278,16 @@ void CallConnection::handle_route_change(TimePoint now) {
 
 void CallConnection::start_ringing(TimePoint now) {
   state_.local.phase = call::EndState::RINGING;
+  ring_time_ = now;
   puncher_.start_punch(now);
   if (!paths_.is_caller()) {
     sender_.set_send_time(never);  // The first heartbeat announces the ring.
   }
+}
+
+void CallConnection::send_state_reply(TimePoint now, const ReturnRoute& route) {
+  publish_state(now);
+  context_.send_reply(now, route, sender_.encode_routed_state(now, false));
 }
 
 void CallConnection::announce_answer(Duration deadline) {
@@ -290,12 +300,16 @@ void CallConnection::confirm_answer() {
   is_answer_confirmed_ = true;
 }
 
+bool CallConnection::expects_acceptance(TimePoint now) const {
+  return get_remote_phase() == call::EndState::ANSWERED ||
+         get_dial_age(now) + get_typical_rtt().get_rtt() < state_.local.answer_deadline;
+}
+
 // The caller normally accepts the announcement, and then needs no further state.
 bool CallConnection::needs_answer_confirmation(TimePoint now) const {
   return !paths_.is_caller() && is_answer_confirmed_ &&
          get_remote_phase() != call::EndState::ANSWERED &&
-         (state_.is_acknowledged() ||
-          get_dial_age(now) + get_typical_rtt().get_rtt() >= state_.local.answer_deadline);
+         (state_.is_acknowledged() || !expects_acceptance(now));
 }
 
 void CallConnection::start_closing(TimePoint now, EndCause cause) {
@@ -323,11 +337,27 @@ void CallConnection::update_connection(Schedule& schedule) {
   sender_.send_pending_echo(schedule.now);
 }
 
+// The relay forwards nothing to the caller before that has sent its first packet.
 bool CallConnection::may_send(Schedule& schedule) const {
-  return paths_.is_caller() || punches_before_ring_ ||
-         state_.local.phase != call::EndState::CONFIRMED ||
-         (is_confirmed() &&
-          (state_.is_closing() || schedule.is_due(start_time_ + first_echo_delay_max)));
+  if (paths_.is_caller() || punches_before_ring_ ||
+      state_.local.phase == call::EndState::ANSWERED) {
+    return true;
+  }
+  if (state_.local.phase == call::EndState::RINGING) {
+    return is_confirmed() || state_.is_closing() ||
+           schedule.is_due(ring_time_ + get_retransmit_interval(get_typical_rtt()));
+  }
+  return is_confirmed() &&
+         (state_.is_closing() || schedule.is_due(start_time_ + first_echo_delay_max));
+}
+
+Heartbeat CallConnection::get_heartbeat(bool is_of_caller, bool is_relayed) const {
+  const CallPhase phase = paths_.is_caller() ? get_remote_phase() : state_.local.phase;
+  if (phase != call::EndState::RINGING) {
+    return make_tolerant_heartbeat(heartbeat_interval);
+  }
+  return is_of_caller ? waiting_caller_heartbeat
+                      : get_ringing_callee_heartbeat(is_relayed, get_typical_rtt().get_rtt());
 }
 
 void CallConnection::publish_state(TimePoint now) {
@@ -357,10 +387,9 @@ void CallConnection::send_due_states(Schedule& schedule) {
     }
   }
   // A caller that has fallen silent has most likely given up.
-  sender_.send_heartbeat(schedule,
-                         selector_.is_isolated()
-                             ? heartbeat_interval
-                             : get_heartbeat_interval(paths_.is_caller(), state_.local.phase));
+  const Path* send_path = state_.find_send_path(paths_);
+  sender_.send_heartbeat(schedule, selector_.is_isolated() ? heartbeat_interval :
+      get_heartbeat(paths_.is_caller(), send_path != nullptr && send_path->is_relay() && !is_punch_pending(schedule)).interval);
 }
 
 bool CallConnection::is_ready_for_audio(Schedule& schedule) const {
@@ -370,10 +399,10 @@ bool CallConnection::is_ready_for_audio(Schedule& schedule) const {
   const auto is_prompt = [&](const Path& path) {
     const Duration rtt =
         path.rtt.has_sample() ? path.rtt.get_rtt() : start_time_ - path.creation_time;
-    return path.is_confirmed() && rtt <= prompt_rtt_max;
+    return path.is_confirmed() && rtt <= knob("K_PATH", 400);
   };
   return std::ranges::count_if(paths_, has_delivered) > 1 ||
-         (!is_redundant() && std::ranges::any_of(paths_, is_prompt)) ||
+         ((!is_redundant() || knob("K_TCP",0) > 0ms) && std::ranges::any_of(paths_, is_prompt)) ||
          (has_media_path() && schedule.is_due(start_time_ + get_loss_timeout(get_typical_rtt())));
 }
 
@@ -386,16 +415,22 @@ bool CallConnection::is_lost(Schedule& schedule) {
 }
 
 void CallConnection::update_paths(Schedule& schedule) {
+  if (state_.local.phase == call::EndState::ANSWERED) {
+    answer_time_ = std::min(answer_time_, schedule.now);
+  }
   if (is_confirmed()) {
     audio_.detect_backlog(schedule, is_redundant(), remote_uses_tcp_);
-    selector_.update_selection(
-        schedule,
-        {get_heartbeat_interval(!paths_.is_caller(), get_remote_phase()), is_redundant()});
+    const Heartbeat remote_heartbeat =
+        get_heartbeat(!paths_.is_caller(), selector_.get_selected_path() != PathId::direct);
+    selector_.update_selection(schedule, {remote_heartbeat.silence_timeout, is_redundant()});
     const auto selected = selector_.get_selected_path();
     if (std::exchange(state_.local.requested_path, selected) == PathId::direct && !selected) {
       puncher_.start_punch(schedule.now);
     }
-    paths_.update_remote_spares(schedule.now, selector_.is_isolated());
+    // The callee may have answered, and then waits at its spares.
+    const bool awaits_answer = paths_.is_caller() && state_.local.phase == call::EndState::RINGING;
+    paths_.update_remote_spares(schedule.now,
+                                selector_.is_isolated() || (awaits_answer && !selected));
     detect_udp_block(schedule);
   }
   // The first relay is the callee's. The second is the caller's, unless the callee owns all.
@@ -412,6 +447,7 @@ void CallConnection::update_paths(Schedule& schedule) {
         schedule, {.relay_count = relay_count,
                    .serves_tcp_caller = state_.local.owns_all_relays && remote_uses_tcp_,
                    .start_time = start_time_,
+                   .answer_time = answer_time_,
                    .is_isolated = selector_.is_isolated(),
                    .is_rate_limited = is_rate_limited(schedule.now),
                    .purpose = get_reservation_purpose(schedule),
@@ -452,7 +488,7 @@ bool CallConnection::is_punch_pending(Schedule& schedule) const {
 // suffice for as long as the relay is known to have worked within a probe interval.
 bool CallConnection::needs_second_relay(Schedule& schedule) {
   const Path* first_relay = paths_.find_path(PathId::first_relay);
-  if (paths_.get_typical_rtt().get_rtt() > prompt_rtt_max || is_redundant() ||
+  if (paths_.is_distant() || is_redundant() ||
       is_isolated(schedule) || first_relay == nullptr || first_relay->is_draining ||
       !state_.local.requested_path) {
     return true;
@@ -461,9 +497,16 @@ bool CallConnection::needs_second_relay(Schedule& schedule) {
     // A callee that has not rung by now may be waiting for a second path.
     return schedule.is_due(start_time_ + prompt_rtt_max);
   }
-  return state_.local.requested_path == PathId::direct
-             ? schedule.is_due(start_time_ + slow_probe_interval)
-             : audio_.is_streaming(schedule.now) || !is_punch_pending(schedule);
+  if (state_.local.requested_path == PathId::direct) {
+    return state_.local.phase == call::EndState::ANSWERED &&
+           schedule.is_due(answer_time_ + slow_probe_interval);
+  }
+  if (knob("K_LATE2",0) > 0ms && paths_.is_near()) { return audio_.is_streaming(schedule.now) || (answer_time_ != no_deadline && schedule.is_due(answer_time_ + get_retransmit_interval(get_typical_rtt()))); }
+  // The punch shows within a round trip whether the call gets the direct path.
+  return audio_.is_streaming(schedule.now) || !paths_.is_near() ||
+         (!is_punch_pending(schedule) &&
+          (schedule.is_due(ring_time_ + get_retransmit_interval(get_typical_rtt())) ||
+           (answer_time_ != no_deadline && schedule.is_due(answer_time_ + hedge_interval_min))));
 }
 
 call::Reservation::Purpose CallConnection::get_reservation_purpose(Schedule& schedule) {

@@ -18,6 +18,8 @@ struct FirstRelay {
   Address address;
   /// At the callee: the reply itself reserves it.
   bool is_provisional = false;
+  /// At the callee: the invite has come the way that the caller's packets will.
+  bool is_reachable = false;
 };
 
 /// What the invite and its reply have established.
@@ -58,8 +60,12 @@ class CallConnection {
   void handle_route_change(TimePoint now);
 
   void start_ringing(TimePoint now);
+  /// Sends this end's state as the second reply to a forwarded invite.
+  void send_state_reply(TimePoint now, const ReturnRoute& route);
   /// The caller accepts the answer until `deadline` on the DialClock.
   void announce_answer(Duration deadline);
+  /// Returns whether the caller has accepted the announced answer, or will get it in time to.
+  bool expects_acceptance(TimePoint now) const;
   /// This end has connected the call.
   void confirm_answer();
   /// Tells the other end for a short time, then releases the relays and becomes is_closed.
@@ -73,8 +79,13 @@ class CallConnection {
   /// would find no relay because the caller reaches none of a relay-only callee's.
   bool is_refused_by_relays() const {
     return !has_media_path() &&
-           (reserver_.is_pool_full() || (state_.local.owns_all_relays && is_confirmed()));
+           (reserver_.is_pool_full() ||
+            (state_.local.owns_all_relays && is_confirmed() && !is_first_relay_reachable_));
   }
+  bool is_near() const { return paths_.is_near(); }
+  bool is_distant() const { return paths_.is_distant(); }
+  /// At the callee: returns whether the first relay has room, and has carried the invite.
+  bool is_first_relay_reachable() const { return is_first_relay_reachable_; }
   const RttEstimator& get_typical_rtt() const { return paths_.get_typical_rtt(); }
   CallQuality get_quality() const { return audio_.get_quality(); }
   std::size_t get_frame_size_max() const { return audio_.get_frame_size_max(); }
@@ -84,6 +95,7 @@ class CallConnection {
   bool is_closed() const { return is_closed_; }
   /// Returns nothing while either end is searching for a path, and no relays if none delivers.
   std::optional<overlay::MediaPathChanged> describe_path();
+  void add_dial_age(TimePoint now, Duration age) { state_.add_dial_age(now, age); }
   Duration get_dial_age(TimePoint now) const { return state_.get_dial_age(now); }
   /// Returns whether the callee has answered with a permit that is still valid.
   bool has_valid_answer(TimePoint now) const {
@@ -106,6 +118,7 @@ class CallConnection {
   bool is_punch_pending(Schedule& schedule) const;
   bool needs_second_relay(Schedule& schedule);
   call::Reservation::Purpose get_reservation_purpose(Schedule& schedule);
+  Heartbeat get_heartbeat(bool is_of_caller, bool is_relayed) const;
   bool may_send(Schedule& schedule) const;
   bool needs_answer_confirmation(TimePoint now) const;
   void publish_state(TimePoint now);
@@ -142,6 +155,8 @@ class CallConnection {
   /// Since when this end has been isolated.
   TimePoint isolation_time_ = no_deadline;
   TimePoint close_time_ = no_deadline;
+  TimePoint ring_time_ = no_deadline;
+  TimePoint answer_time_ = no_deadline;
   Address observed_address_;
   bool is_closed_ = false;
   bool is_answer_confirmed_ = false;
@@ -151,6 +166,7 @@ class CallConnection {
   bool has_second_relay_demand_ = false;
   /// The first relay carried the invite reply, and has not denied the reservation.
   bool is_first_relay_trusted_;
+  bool is_first_relay_reachable_;
   /// A distant call has prompt audio only on the direct path, so its punch starts at the permit.
   /// So does that of a call that relays refuse.
   bool punches_before_ring_ = false;

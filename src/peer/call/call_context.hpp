@@ -37,7 +37,7 @@ class Schedule {
   TimePoint next_deadline_ = no_deadline;
 };
 
-/// Allows one reply, no larger than the signal that it came with.
+/// Allows one reply, no larger than the signal that it came with, or two if `is_forwarded`.
 struct ReturnRoute {
   link::LinkId link{};
   Endpoint supernode;
@@ -46,6 +46,8 @@ struct ReturnRoute {
   Address observed_address;
   /// Whether the reply may reserve the supernode's relay.
   bool can_relay = false;
+  /// The sender reaches the supernode only through another.
+  bool is_forwarded = false;
 };
 
 class Call;

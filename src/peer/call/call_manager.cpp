@@ -47,8 +47,9 @@ void CallManager::update_calls(TimePoint now) {
   const auto party = active != nullptr && active->get_stage() != Call::Stage::setup
                          ? std::optional(active->get_remote_user())
                          : std::nullopt;
+  // Each permit of a ringing callee checks the caller's session.
+  context_.locations.set_call_party(now, get_ring_expiry() == no_deadline ? party : std::nullopt);
   if (std::exchange(call_party_, party) != party) {
-    context_.locations.set_call_party(now, party);
     context_.peer.broadcast.handle_call_party_changed(now, party);
   }
 }
@@ -154,11 +155,19 @@ void CallManager::send_audio(TimePoint now, CallId call_id, ByteView frame) {
 }
 
 void CallManager::handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram) {
+  handle_media_datagram(now, source, datagram, {});
+}
+
+void CallManager::handle_media_datagram(TimePoint now, const Endpoint& source, ByteView datagram,
+                                        const Address& forwarder) {
   run_due_timers(now);
-  const auto parsed = call::parse_media_datagram(datagram);
+  auto parsed = call::parse_media_datagram(datagram);
   if (!parsed) {
     ++context_.peer.drops.malformed;
-  } else if (std::ranges::any_of(
+    return;
+  }
+  parsed->forwarder = forwarder;
+  if (std::ranges::any_of(
                  calls_,
                  [&](const auto& call) { return call->handle_datagram(now, source, *parsed); }) ||
              key_exchange_.handle_datagram(now, source, *parsed)) {
@@ -177,13 +186,13 @@ void CallManager::handle_message(TimePoint now, const link::Message& message) {
     return;
   }
   if (signal->has_forwarded()) {
-    handle_datagram(now, {wire::to_address(signal->forwarded().router())},
-                    as_byte_view(signal->forwarded().notice()));
+    handle_media_datagram(now, {wire::to_address(signal->forwarded().router())},
+                    as_byte_view(signal->forwarded().notice()), message.source.address);
     return;
   }
   const ByteView payload = as_byte_view(signal->payload());
   const ReturnRoute route{message.link, message.source, signal->return_id(),
-                          wire::to_address(signal->observed_address()), signal->can_relay()};
+                          wire::to_address(signal->observed_address()), signal->can_relay(), signal->is_forwarded()};
   if (payload.front() == to_underlying(call::SignalType::invite)) {
     call::InviteCopy copy = call::parse_invite_copy(payload);
     copy.age += std::chrono::milliseconds(signal->hold_duration_ms());
@@ -270,7 +279,7 @@ IncomingCall* CallManager::accept_invite(TimePoint now, ByteView payload,
     }
   }
   if (incoming != nullptr) {
-    incoming->set_invite(*invite, payload);
+    incoming->set_invite(now, *invite, payload);
   }
   return incoming;
 }

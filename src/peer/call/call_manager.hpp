@@ -54,6 +54,9 @@ class CallManager final : public overlay::Component, private link::Handler {
 
  private:
   void handle_message(TimePoint now, const link::Message& message) override;
+  /// `forwarder` is the attachment that has passed the datagram on, if any has.
+  void handle_media_datagram(TimePoint now, const Endpoint& source, ByteView datagram,
+                             const Address& forwarder);
   void handle_invite(TimePoint now, const call::InviteCopy& copy, const ReturnRoute& route);
   /// Verifies the signed invite in `payload`, and returns its call, or null if it gets none.
   IncomingCall* accept_invite(TimePoint now, ByteView payload, const ReturnRoute& route);

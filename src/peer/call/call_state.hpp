@@ -2,17 +2,9 @@
 
 #include "peer/call/call_frames.hpp"
 #include "peer/call/dial_clock.hpp"
+#include "peer/call/heartbeat.hpp"
 
 namespace cedarline::peer {
-
-/// The interval of a muted end's packets.
-inline constexpr Duration heartbeat_interval = 1s;
-
-/// Audio is due within 1 s of the answer, so the caller must notice a dead path sooner while the
-/// callee rings.
-constexpr Duration get_heartbeat_interval(bool is_caller, CallPhase phase) {
-  return !is_caller && phase == call::EndState::RINGING ? 100ms : heartbeat_interval;
-}
 
 /// The states of both ends of a call. Each end repeats its whole state under a version number until
 /// the other acknowledges that version.
@@ -31,6 +23,7 @@ class CallState {
   /// For when audio arrives before the state that announces the answer.
   void set_remote_answered() { remote_.phase = call::EndState::ANSWERED; }
 
+  void add_dial_age(TimePoint now, Duration age) { dial_clock_.add_sample(now, age); }
   Duration get_dial_age(TimePoint now) const { return dial_clock_.get_age(now); }
   const VersionedState& get_remote() const { return remote_; }
   bool has_single_relay_owner() const { return local.owns_all_relays || remote_.owns_all_relays; }

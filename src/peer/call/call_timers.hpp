@@ -6,6 +6,7 @@
 
 namespace cedarline::peer {
 
+#define knob(name, value) ([] { static const Duration v = std::chrono::milliseconds(getenv(name) ? atoi(getenv(name)) : value); return v; }())
 /// The time of an event that has not happened. Add to it and compare; subtracting overflows.
 inline constexpr TimePoint never = TimePoint::min();
 
@@ -15,11 +16,19 @@ inline constexpr Duration hedge_interval_min = 100ms;
 /// The answer and the caller's first frame take one round trip, and a loss may cost another.
 inline constexpr Duration prompt_rtt_max = 400ms;
 
+/// Up to this round trip, the same holds for a loss that is repaired only after its timeout.
+#define retransmit_rtt_max knob("K_NEAR", 300)
+
 /// Returns the interval at which an urgent packet is repeated. It is shorter than a wide-area round
 /// trip, because the deadlines of the ring and the first audio do not grow with the round trip.
 inline Duration get_hedge_interval(const RttEstimator& rtt) {
   constexpr Duration hedge_interval_max = 250ms;
   return std::clamp(rtt.get_rtt() / 2, hedge_interval_min, hedge_interval_max);
+}
+
+/// Returns the interval at which a packet is repeated if its deadline leaves time for a round trip.
+inline Duration get_retransmit_interval(const RttEstimator& rtt) {
+  return std::max(rtt.get_retransmit_timeout(), hedge_interval_min);
 }
 
 /// Copies of a packet that are sent before their interval doubles.

@@ -12,11 +12,12 @@ constexpr Duration ring_notice_margin = 60ms;
 constexpr Duration fresh_permit_timeout = 700ms;
 
 /// The supernode that delivered first is alive, forwards, and has the shortest path.
-FirstRelay choose_first_relay(const ReturnRoute& route, const overlay::AddressList& attachments) {
+FirstRelay choose_first_relay(const call::Invite& invite, const ReturnRoute& route, const overlay::AddressList& attachments) {
   const Address& router = route.supernode.address;
   const auto other =
       std::ranges::find_if(attachments, std::bind_front(std::not_equal_to(), router));
-  return {route.can_relay || other == attachments.end() ? router : *other, route.can_relay};
+  return {route.can_relay || other == attachments.end() ? router : *other, route.can_relay,
+          route.can_relay && (!route.is_forwarded || invite.uses_proxies)};
 }
 
 }  // namespace
@@ -33,7 +34,7 @@ IncomingCall::IncomingCall(CallContext& context, TimePoint now, const call::Invi
   const overlay::Context& peer = context.peer;
   local_epoch = context.directory.get_session()->ticket.claims.epoch;
   const crypto::ExchangeKeyPair ephemeral_keys = context.generate_ephemeral_keys();
-  const FirstRelay relay = choose_first_relay(route, context.attachments.get_attachments());
+  const FirstRelay relay = choose_first_relay(invite, route, context.attachments.get_attachments());
   reply_ = context.sign_invite_reply(
       caller_key_, {.ephemeral_key = ephemeral_keys.public_key, .relay = relay.address});
   const auto keys =
@@ -60,7 +61,10 @@ bool IncomingCall::has_same_dial(const call::Invite& invite) const {
          remote_session == link::SessionId{invite.ticket.claims.user, invite.ticket.claims.epoch};
 }
 
-void IncomingCall::set_invite(const call::Invite& invite, ByteView signed_invite) {
+void IncomingCall::set_invite(TimePoint now, const call::Invite& invite, ByteView signed_invite) {
+  if (connection != nullptr) {
+    connection->add_dial_age(now, invite.dial_age);
+  }
   signed_invite_ = to_bytes(signed_invite);
   if (invite.date.callee_epoch == local_epoch) {
     invite_log_time_ = invite.date.log_time;
@@ -68,12 +72,33 @@ void IncomingCall::set_invite(const call::Invite& invite, ByteView signed_invite
 }
 
 void IncomingCall::handle_invite(TimePoint now, Duration age, const ReturnRoute& route) {
-  const Duration transit_time = (caller_rtt_ + context.port.get_rtt(route.link)) / 2;
+  // A forwarded invite has taken another hop. Its later copies show a wait for a link's handshake.
+  const Duration hop_rtt = route.is_forwarded ? caller_rtt_ : Duration{};
+  const Duration transit_time = (caller_rtt_ + hop_rtt + context.port.get_rtt(route.link)) / 2;
   dial_time_ = std::min(dial_time_, now - transit_time - age);
   transit_time_ = std::min(transit_time_, transit_time);
+  const bool is_first = reply_time_ == no_deadline;
   reply_time_ = std::min(reply_time_, now);
-  if (connection != nullptr) {
-    connection->send_invite_reply(now, route, reply_);
+  // A nearby caller has the time to repeat its invite if the one reply is lost.
+  if (connection == nullptr ||
+      (!is_first && get_stage() != Stage::ended && connection->is_near() &&
+       connection->is_first_relay_reachable() &&
+       now < reply_time_ + std::min(connection->get_typical_rtt().get_rtt(), 2 * caller_rtt_) && knob("K_ONE",1) > 0ms)) {
+    return;
+  }
+  connection->send_invite_reply(now, route, reply_);
+  if (route.is_forwarded && connection->is_distant() && notice_routes_.size() < attachments_max) {
+    is_forwarded_ = true;
+    notice_routes_.push_back(route);
+  }
+}
+
+// The first packet of a distant caller behind a proxy, and its echo, would miss the deadline.
+void IncomingCall::notify_forwarded_caller(TimePoint now) {
+  for (const ReturnRoute& route : std::exchange(notice_routes_, {})) {
+    if (!connection->has_media_path()) {
+      connection->send_state_reply(now, route);
+    }
   }
 }
 
@@ -84,8 +109,8 @@ void IncomingCall::answer_call(TimePoint now, CommandId id) {
   }
   answer_command_ = id;
   answer_time_ = now;
-  permits_.require_fresh_permit(now);
   connection->announce_answer(permits_.get_answer_deadline());
+  permits_.require_fresh_permit(now, !connection->expects_acceptance(now));
   context.peer.observer.handle_trace(overlay::CallAnswered{get_id()});
 }
 
@@ -142,6 +167,13 @@ void IncomingCall::update_stage(Schedule& schedule) {
   if (schedule.is_due(get_ring_expiry())) {
     end_ring(now, call::EndState::PERMIT_EXPIRED);
   }
+  if (get_stage() == Stage::ringing) {
+    notify_forwarded_caller(now);
+  }
+  // A permit that was requested before the command may arrive after it.
+  if (get_stage() == Stage::ringing && answer_command_ && !connection->expects_acceptance(now)) {
+    connection->announce_answer(permits_.get_answer_deadline());
+  }
   if (get_stage() == Stage::ringing && answer_command_ && is_answer_confirmed(schedule)) {
     context.peer.observer.handle_reply(*std::exchange(answer_command_, std::nullopt), {});
     connect_call(now);
@@ -160,7 +192,7 @@ void IncomingCall::update_setup(Schedule& schedule) {
   const TimePoint now = schedule.now;
   OutgoingCall* dial = find_dial(context, remote_session.user);
   if (dial != nullptr && !std::exchange(has_crossed_dial_, true)) {
-    permits_.require_fresh_permit(now);
+    permits_.require_fresh_permit(now, true);
   }
   if (has_crossed_dial_ ? context.active_call != dial : is_busy_for(context, remote_session)) {
     // A blocked caller must not learn that the user is in a call.
@@ -198,8 +230,14 @@ bool IncomingCall::is_fresh(TimePoint now) const {
 // round trip after it has the reply.
 bool IncomingCall::can_notify_caller(TimePoint now) const {
   const TimePoint send_time =
-      connection->is_confirmed() ? now : std::max(now, reply_time_ + caller_rtt_);
+      connection->is_confirmed() || is_forwarded_ ? now : std::max(now, reply_time_ + caller_rtt_);
   return send_time + transit_time_ + ring_notice_margin <= dial_time_ + command_timeout;
+}
+
+// The caller's first packet follows the invite by one round trip, and so precedes any answer.
+bool IncomingCall::expects_prompt_path() const {
+  return connection->is_first_relay_reachable() &&
+         connection->get_typical_rtt().get_rtt() <= knob("K_EARLY", 300);
 }
 
 // The user may answer at once and must then be heard, so the ring waits for a media path for as
@@ -207,8 +245,8 @@ bool IncomingCall::can_notify_caller(TimePoint now) const {
 bool IncomingCall::is_ring_due(Schedule& schedule) const {
   return schedule.now < permits_.get_ring_start_limit() && is_fresh(schedule.now) &&
          can_notify_caller(schedule.now) &&
-         (connection->is_ready_for_audio(schedule) ||
-          (schedule.is_due(dial_time_ + ring_delay_max) && !connection->is_refused_by_relays()));
+         (expects_prompt_path() || connection->is_ready_for_audio(schedule) ||
+          (schedule.is_due(dial_time_ + knob("K_RING", 2500)) && !connection->is_refused_by_relays()));
 }
 
 // The caller may not have the first reply yet, and would need another round trip to learn the end.

@@ -20,7 +20,7 @@ class IncomingCall final : public Call {
   /// Returns whether `invite` is of the dial that this call began with.
   bool has_same_dial(const call::Invite& invite) const;
   /// `invite` is the verified content of `signed_invite`, and has_same_dial.
-  void set_invite(const call::Invite& invite, ByteView signed_invite);
+  void set_invite(TimePoint now, const call::Invite& invite, ByteView signed_invite);
   /// Replies to a copy of the invite that the caller sent `age` after its dial.
   void handle_invite(TimePoint now, Duration age, const ReturnRoute& route);
 
@@ -59,6 +59,8 @@ class IncomingCall final : public Call {
   bool is_of_current_session() const;
   bool is_fresh(TimePoint now) const;
   bool can_notify_caller(TimePoint now) const;
+  bool expects_prompt_path() const;
+  void notify_forwarded_caller(TimePoint now);
   bool is_ring_due(Schedule& schedule) const;
   void announce_ring(TimePoint now);
 
@@ -82,6 +84,10 @@ class IncomingCall final : public Call {
   TimePoint reply_time_ = no_deadline;
   Duration caller_rtt_;
   Bytes reply_;
+  /// Of forwarded copies of the invite. Each can still carry the notice of the ring.
+  std::vector<ReturnRoute> notice_routes_;
+  /// The notice of the ring needs no first packet, because the invite was forwarded.
+  bool is_forwarded_ = false;
   /// The id of this user's own dial to the caller, which this call has replaced.
   std::optional<CallId> merged_dial_id_;
 };

@@ -8,6 +8,8 @@ namespace {
 /// A failed sign-in is not broadcast.
 constexpr Duration sign_in_poll_interval = 200ms;
 constexpr Duration failure_retry_after = 1s;
+/// Below it, the first packet reaches the callee before a hint has passed the directory's log.
+constexpr Duration dated_invite_rtt_min = 15ms;
 
 std::string describe_cause(CallFailureCause cause, const std::string& user) {
   switch (cause) {
@@ -33,7 +35,11 @@ OutgoingCall::OutgoingCall(CallContext& context, TimePoint now, CommandId comman
       command_id_(command_id),
       reply_deadline_(context.peer.get_command_deadline(now)),
       signals_(context, remote_session.user),
-      ephemeral_keys_(context.generate_ephemeral_keys()) {}
+      ephemeral_keys_(context.generate_ephemeral_keys()) {
+  if (context.get_typical_rtt().get_rtt() >= dated_invite_rtt_min && !context.is_directory_silent && knob("K_DATE",1) > 0ms) {
+    signals_.get_locator().request_date();
+  }
+}
 
 void OutgoingCall::update_stage(Schedule& schedule) {
   if (get_stage() != Stage::setup) {
@@ -65,19 +71,27 @@ void OutgoingCall::send_invites(Schedule& schedule, const overlay::SessionInfo& 
     return;
   }
   if (invite_.empty() || hint.epoch > dated_epoch_) {
+    // The undated invite rings too, one round trip later, unless the callee is distant.
+    const bool is_optional = !invite_.empty() && dated_epoch_ == Epoch{} && connection == nullptr &&
+                             2 * context.get_typical_rtt().get_rtt() <= prompt_rtt_max;
     dated_epoch_ = hint.epoch;
-    invite_ = call::sign_invite(
-        context.peer.suite, context.peer.keys.signing,
-        {.ticket = session.ticket,
-         .call_id = get_id(),
-         .callee = remote_session.user,
-         .ephemeral_key = ephemeral_keys_.public_key,
-         .caller_name = session.user_name,
-         .date = {hint.epoch, hint.log_time},
-         .rtt = context.get_typical_rtt().get_rtt(),
-         .attachments = context.attachments.get_attachments(),
-         .is_from_stranger = context.contacts.is_known_stranger(remote_session.user)});
-    signals_.restart_signal();
+    invite_ = call::sign_invite(context.peer.suite, context.peer.keys.signing,
+                                {.ticket = session.ticket,
+                                 .call_id = get_id(),
+                                 .callee = remote_session.user,
+                                 .ephemeral_key = ephemeral_keys_.public_key,
+                                 .caller_name = session.user_name,
+                                 .date = {hint.epoch, hint.log_time},
+                                 .rtt = context.get_typical_rtt().get_rtt(),
+                                 .attachments = context.attachments.get_attachments(),
+                                 .is_from_stranger = context.contacts.is_known_stranger(remote_session.user),
+.dial_age = now - creation_time,
+                                 .uses_proxies = !context.peer.config.allows_direct_media});
+    if (is_optional) {
+      signals_.restart_first_signal();
+    } else {
+      signals_.restart_signal();
+    }
   }
   if (dated_epoch_ != Epoch{}) {
     // A dated invite can ring by itself, so a reply that follows the end of the call needs an
@@ -100,6 +114,10 @@ bool OutgoingCall::handle_datagram(TimePoint now, const Endpoint& source,
   if (datagram.type != call::MediaType::signal_reply ||
       (get_stage() != Stage::setup && connection != nullptr)) {
     return true;
+  }
+  if (!datagram.payload.empty() &&
+      datagram.payload.front() == to_underlying(call::SignalType::packet)) {
+    return connection != nullptr && connection->handle_routed_packet(now, datagram.payload, nullptr);
   }
   if (!std::ranges::equal(datagram.payload, reply_)) {
     handle_invite_reply(now, datagram.payload);

@@ -56,8 +56,7 @@ TimePoint PathSelector::get_silence_deadline(const Path& path, const RemoteSende
   // The time for a request to reach the other end, and for its packets to come back.
   const Duration switch_timeout = get_loss_timeout(rtt);
   if (!is_remote_streaming_) {
-    // Tolerates one lost heartbeat, and jitter.
-    const Duration timeout = sender.heartbeat_interval * 23 / 10;
+    const Duration timeout = sender.silence_timeout;
     const TimePoint heartbeat_deadline = std::max(
         path.receive_time + timeout,
         change_time_ + std::max(switch_timeout, path.receive_time == never ? Duration{} : timeout));
@@ -153,6 +152,12 @@ void PathSelector::check_selected_path(Schedule& schedule, const RemoteSender& s
     return path.id == selected_ || (now < path.receive_time + audio_silence_timeout / 2 &&
                                     (is_draining || path.hold_down_expiry <= now));
   });
+  // A new relay may have a lower id than the one in use, which alone is no reason to move.
+  if (best != nullptr && previous != nullptr && is_remote_streaming_ && best->is_relay() &&
+      previous->is_relay() && best->creation_time > previous->creation_time && !is_draining &&
+      previous->quality.get_cost() <= best->quality.get_cost() + cost_tolerance) {
+    best = previous;
+  }
   if (best != nullptr && best->id != selected_ && !is_remote_streaming_) {
     select_path(now, best->id);  // There is no audio to lose, and none to measure.
   }

@@ -15,7 +15,8 @@ inline constexpr Duration audio_silence_timeout = 100ms;
 class PathSelector {
  public:
   struct RemoteSender {
-    Duration heartbeat_interval;
+    /// For when it sends no audio.
+    Duration silence_timeout;
     /// Whether it sends audio on all paths, whichever is requested.
     bool is_redundant = false;
   };

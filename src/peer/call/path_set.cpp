@@ -221,6 +221,10 @@ bool PathSet::update_proxy(TimePoint now, Path& path) const {
       std::max({path.probe_timer.get_first_send_time(), path.proxy_time, path.receive_time});
   // Successive relays get different proxies, so that no one supernode carries both paths.
   std::size_t index = to_underlying(path.id) / 2 - 1;
+  if (const auto first = std::ranges::find(paths_, PathId::first_relay, &Path::id);
+      first != paths_.end() && first->proxy == attachments[index % attachments.size()]) {
+    ++index;
+  }
   if (current != attachments.end()) {
     if (!path.probe_timer.is_unanswered() ||
         now < silence_start_time + get_loss_timeout(get_rtt(path))) {

@@ -147,6 +147,10 @@ class PathSet {
   bool is_paced(TimePoint now) const { return now < pacing_expiry_; }
   /// Returns the estimate for a path through any supernode, from both ends' typical round trips.
   const RttEstimator& get_typical_rtt() const { return typical_rtt_; }
+  /// Returns whether the setup has time for a retransmission timeout, and so needs no hedges.
+  bool is_near() const { return typical_rtt_.get_rtt() <= retransmit_rtt_max; }
+  /// Returns whether a lost packet on a relay's path would delay the first audio past its deadline.
+  bool is_distant() const { return typical_rtt_.get_rtt() > prompt_rtt_max; }
   const RttEstimator& get_rtt(const Path& path) const {
     return path.rtt.has_sample() ? path.rtt : typical_rtt_;
   }

@@ -5,9 +5,10 @@
 namespace cedarline::peer {
 namespace {
 
-/// The requests that are sent while one permit is held. The ring outlasts the loss of all but one,
-/// as during the election of a new directory leader.
-constexpr int renewals_per_permit = 4;
+/// While the last request has no permit, as during the election of a new directory leader. A
+/// retransmission would not do, because a permit's lifetime runs from the first transmission.
+constexpr Duration retry_interval = 400ms;
+constexpr Duration witness_margin_min = 1s;
 /// Beyond a round trip, what a permit of either source normally takes at most.
 constexpr Duration permit_delay_max = 300ms;
 constexpr Duration witness_retry_delay = 500ms;
@@ -23,22 +24,30 @@ TimePoint PermitRenewer::get_expiry(const Source& source) const {
 }
 
 TimePoint PermitRenewer::get_ring_start_limit() const {
-  return has_permit() ? get_expiry() - permit_lifetime / renewals_per_permit : never;
+  return has_permit() ? get_expiry() - retry_interval : never;
 }
 
-// While the witnesses carry the ring, a request only gives the directory the chance to refuse.
+// A renewal normally ends before the witnesses would be asked. While they carry the ring, a request
+// only gives the directory the chance to refuse.
 Duration PermitRenewer::get_directory_interval(TimePoint now) const {
   if (get_expiry(directory_) <= now && now + permit_lifetime < get_expiry(witnesses_)) {
-    return permit_lifetime / 2;
+    return witness_margin_min;
   }
-  const RttEstimator& rtt = rtt_.has_sample() ? rtt_ : context_.get_typical_rtt();
-  return std::max((permit_lifetime - rtt.get_rtt()) / renewals_per_permit, hedge_interval_min);
+  if (directory_.granted_number != directory_.last_request.number) {
+    return retry_interval;
+  }
+  return std::max(permit_lifetime - get_witness_margin() - rtt_.get_rtt() - permit_delay_max,
+                  retry_interval);
+}
+
+// The witnesses take two round trips, and so does an answer with the caller's acceptance.
+Duration PermitRenewer::get_witness_margin() const {
+  return std::max(2 * context_.get_typical_rtt().get_rtt() + permit_delay_max, witness_margin_min);
 }
 
 TimePoint PermitRenewer::get_witness_request_time() const {
   const Duration rtt = context_.get_typical_rtt().get_rtt();
-  // The witnesses take two round trips, and so does an answer with the caller's acceptance.
-  const Duration margin = std::max(2 * rtt + permit_delay_max, permit_lifetime / 2);
+  const Duration margin = get_witness_margin();
   if (!has_fresh_permit()) {
     const bool is_directory_failing =
         context_.is_directory_silent || (has_permit() && get_expiry(directory_) <= demand_time_);
@@ -67,15 +76,14 @@ const PermitRenewer::Request& PermitRenewer::start_request(TimePoint now, Durati
 
 void PermitRenewer::ask_directory(Schedule& schedule, Duration dial_age) {
   const TimePoint now = schedule.now;
-  const Duration interval = get_directory_interval(now);
   const bool is_fresh = directory_.last_request.number < first_fresh_number_;
-  if (!is_fresh && !schedule.is_due(directory_.last_request.time + interval)) {
+  if (!is_fresh && !schedule.is_due(directory_.last_request.time + get_directory_interval(now))) {
     return;
   }
-  schedule.add_deadline(now + interval);
   auto callback = callbacks_.wrap_callback(std::bind_front(
       &PermitRenewer::handle_directory_result, this, start_request(now, dial_age, directory_)));
-  if (is_fresh && has_permit()) {
+  schedule.add_deadline(now + get_directory_interval(now));
+  if (is_fresh && is_urgent_ && has_permit()) {
     context_.directory.request_urgent_permit(now, caller_, std::move(callback));
   } else {
     context_.directory.request_permit(now, caller_, std::move(callback));
@@ -103,6 +111,7 @@ void PermitRenewer::ask_witnesses(Schedule& schedule, Duration dial_age) {
 
 bool PermitRenewer::add_permit(const Request& request, TimePoint expiry, Source& source) {
   granted_number_ = std::max(granted_number_, request.number);
+  source.granted_number = std::max(source.granted_number, request.number);
   answer_deadline_ = std::max(answer_deadline_, request.dial_age + (expiry - request.time));
   if (expiry <= source.expiry) {
     return false;

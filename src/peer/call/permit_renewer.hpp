@@ -20,8 +20,9 @@ class PermitRenewer {
   void renew_permit(Schedule& schedule, Duration dial_age);
 
   /// Asks for a permit whose request follows this call. No clock is needed to trust that one, so a
-  /// pause of the machine cannot hide an earlier takeover.
-  void require_fresh_permit(TimePoint now) {
+  /// pause of the machine cannot hide an earlier takeover. If it `is_urgent`, every replica is asked.
+  void require_fresh_permit(TimePoint now, bool is_urgent) {
+    is_urgent_ = is_urgent;
     first_fresh_number_ = request_count_ + 1;
     demand_time_ = now;
   }
@@ -31,7 +32,7 @@ class PermitRenewer {
   bool has_permit() const { return granted_number_ > 0; }
   /// Returns when the last permit expires, or `never` before the first.
   TimePoint get_expiry() const { return std::max(get_expiry(directory_), get_expiry(witnesses_)); }
-  /// Returns until when the permit lasts for the longest interval between renewals.
+  /// Returns until when the permit lasts for the retry of a renewal.
   TimePoint get_ring_start_limit() const;
   /// Returns a time on the DialClock before which the permit does not expire.
   Duration get_answer_deadline() const { return answer_deadline_; }
@@ -55,12 +56,15 @@ class PermitRenewer {
     /// Of the permit that expires last, and when that was requested.
     TimePoint expiry = never;
     Duration wall_clock_offset{};
+    std::uint32_t granted_number = 0;
   };
 
   /// Brings the expiry forward by the time that only the wall clock has counted since the request,
   /// as in a pause of a virtual machine.
   TimePoint get_expiry(const Source& source) const;
   Duration get_directory_interval(TimePoint now) const;
+  /// Returns how long before the expiry of the directory's permit the witnesses are asked.
+  Duration get_witness_margin() const;
   TimePoint get_witness_request_time() const;
   const Request& start_request(TimePoint now, Duration dial_age, Source& source);
   void ask_directory(Schedule& schedule, Duration dial_age);
@@ -86,6 +90,7 @@ class PermitRenewer {
   std::uint32_t request_count_ = 0;
   std::uint32_t granted_number_ = 0;
   std::uint32_t first_fresh_number_ = 1;
+  bool is_urgent_ = false;
   Duration log_time_{};
   Duration answer_deadline_{};
   std::optional<EndCause> refusal_;

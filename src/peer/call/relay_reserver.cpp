@@ -299,10 +299,12 @@ void RelayReserver::update_spares(Schedule& schedule, const Demand& demand) {
     }
     return;
   }
-  // A direct path survives any supernode. Whether the call gets one is known after the punch.
-  if (!context_.peer.config.policy.dual_relays || demand.start_time == no_deadline ||
+  // A direct path survives any supernode. Whether the call gets one is known after the punch. The
+  // links to spares cost handshakes, which a call that nobody answers does without.
+  if (!context_.peer.config.policy.dual_relays || demand.answer_time == no_deadline ||
+      demand.start_time == no_deadline ||
       demand.receive_path.value_or(PathId::direct) == PathId::direct ||
-      !schedule.is_due(std::max(demand.start_time, attempt_time_) +
+      !schedule.is_due(std::max(demand.answer_time, attempt_time_) +
                        get_loss_timeout(paths_.get_typical_rtt())) ||
       ((paths_.is_paced(now) || demand.is_rate_limited) && !list_own_paths(true).empty()) ||
       !schedule.is_due(spare_choice_time_ + spare_lifetime) ||
@@ -310,16 +312,21 @@ void RelayReserver::update_spares(Schedule& schedule, const Demand& demand) {
     return;
   }
   spare_choice_time_ = now;
+  choose_spares(now, demand, true);
+}
+
+void RelayReserver::choose_spares(TimePoint now, const Demand& demand, bool opens_links) {
   erase_spares();
   std::size_t spare_count = 0;
   for (const Address& address : list_supernodes(now, demand)) {
     const auto has_address = [&](const Path& path) { return path.remote.address == address; };
-    if (std::ranges::none_of(paths_, has_address) &&
+    const bool has_link = absl::c_linear_search(context_.attachments.get_attachments(), address);
+    if ((has_link || opens_links) && std::ranges::none_of(paths_, has_address) &&
         ++spare_count + get_relay_count_max(demand) <= offers_per_end_max) {
       Path& spare = add_own_path(now, address);
       spare.is_spare = spare.is_dormant = spare.was_spare = true;
       // This releases nothing, and opens a link: after a mass failure, handshakes are slow.
-      if (!absl::c_linear_search(context_.attachments.get_attachments(), address)) {
+      if (!has_link) {
         send_release(now, spare);
       }
     }
@@ -365,6 +372,12 @@ void RelayReserver::update_reservations(Schedule& schedule, const Demand& demand
          request_count < (is_parallel ? parallel_request_count : 1) &&
          replace_relay(schedule, demand)) {
     ++request_count;
+  }
+  // They travel in the callee's first state.
+  if (context_.peer.config.policy.dual_relays && demand.answer_time == no_deadline &&
+      !demand.is_isolated && !paths_.is_caller() && attempt_count_ == 1 && !working_paths.empty() &&
+      !std::exchange(has_ring_spares_, true)) {
+    choose_spares(schedule.now, demand, false);
   }
   if (working_paths.size() < demand.relay_count) {
     if (demand.receive_path == PathId::direct && demand.send_path == PathId::direct) {
@@ -461,7 +474,7 @@ std::vector<Address> RelayReserver::list_supernodes(TimePoint now, const Demand&
   std::vector<Address> supernodes(attachments.begin(), attachments.end());
   // A distant call needs the nearest relay. Others prefer the primary, whose forwarding is
   // verified.
-  if (paths_.get_typical_rtt().get_rtt() > prompt_rtt_max) {
+  if (paths_.is_distant()) {
     std::ranges::stable_sort(supernodes, {}, [&](const Address& address) {
       return context_.port.get_rtt(context_.port.connect(now, address));
     });

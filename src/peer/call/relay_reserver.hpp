@@ -20,6 +20,8 @@ class RelayReserver {
     bool serves_tcp_caller = false;
     /// When the other end first had the keys; no_deadline before.
     TimePoint start_time;
+    /// no_deadline before the answer.
+    TimePoint answer_time;
     bool is_isolated = false;
     /// The relay in use demands the low rate.
     bool is_rate_limited = false;
@@ -57,6 +59,8 @@ class RelayReserver {
   bool is_isolated() const { return isolation_time_ != no_deadline; }
   void release_draining_relays(TimePoint now);
   void update_spares(Schedule& schedule, const Demand& demand);
+  /// Names attachments alone, and so opens no link, unless `opens_links`.
+  void choose_spares(TimePoint now, const Demand& demand, bool opens_links);
   Duration get_timeout_min(TimePoint now) const;
   Duration get_join_timeout(TimePoint now) const;
   bool is_healthy(Schedule& schedule, const Demand& demand, const Path& path);
@@ -93,6 +97,8 @@ class RelayReserver {
   TimePoint exhaustion_time_ = never;
   /// When the spares were chosen; `never` if the relays have changed since.
   TimePoint spare_choice_time_ = never;
+  /// A ringing callee has named its other attachments as spares.
+  bool has_ring_spares_ = false;
   std::vector<Address> tried_supernodes_;
   /// Named by the last refusal.
   Address alternative_;

@@ -73,6 +73,12 @@ void SignalSender::restart_signal() {
   }
 }
 
+void SignalSender::restart_first_signal() {
+  for (Route& route : routes_) {
+    route.is_due |= &route == &routes_.front() || route.last_notice.has_value();
+  }
+}
+
 TimePoint SignalSender::get_send_deadline(const Route& route, Duration interval_min) const {
   if (route.is_due) {
     return route.start_time;
@@ -119,7 +125,7 @@ void SignalSender::send_signal(Schedule& schedule, Duration interval_min,
           is_protocol_confirmed(route) ? Duration{} : now - route.timer.get_first_send_time());
     }
     if (sends_directly ? should_forward(now, route) : !attachments.empty()) {
-      forward_signal(now, route.endpoint.address, datagram.get_view());
+      forward_signal(now, route, datagram.get_view());
     }
   }
 }
@@ -152,11 +158,16 @@ bool SignalSender::should_forward(TimePoint now, const Route& route) const {
          (is_port_filtered || (context_.uses_tcp() && absl::c_none_of(routes_, is_reachable)));
 }
 
-void SignalSender::forward_signal(TimePoint now, const Address& router, ByteView datagram) {
+// Each new pair of supernodes costs a handshake, so a route keeps its attachment until that has had
+// the time to return a reply.
+void SignalSender::forward_signal(TimePoint now, const Route& route, ByteView datagram) {
+  constexpr int reply_round_trip_count = 4;
+  const Duration period = std::min<Duration>(reply_round_trip_count * get_retransmit_interval(context_.get_typical_rtt()), ring_delay_max);
+  const auto turn = static_cast<std::size_t>(&route - routes_.data() + (now - route.start_time) / period);
   const overlay::AddressList& attachments = context_.attachments.get_attachments();
-  const Address& attachment = attachments[context_.peer.random.draw_below(attachments.size())];
+  const Address& attachment = attachments[turn % attachments.size()];
   call::RoutedSignal message;
-  message.mutable_forwarded()->set_router(router.to_integer());
+  message.mutable_forwarded()->set_router(route.endpoint.address.to_integer());
   message.mutable_forwarded()->set_signal(datagram.data(), datagram.size());
   context_.port.send_message(now, context_.port.connect(now, attachment),
                              link::Channel::call_router, wire::serialize_message(message));

@@ -28,6 +28,8 @@ class SignalSender {
                    const std::function<Bytes()>& encode_payload);
   /// Makes the next send_signal due for every supernode, because the payload has changed.
   void restart_signal();
+  /// The same for only the first supernode, and for those that hold the signal.
+  void restart_first_signal();
 
   void handle_notice(const Endpoint& source, const call::MediaDatagram& notice);
   /// Returns the first supernodes through which the user has replied.
@@ -59,7 +61,7 @@ class SignalSender {
   TimePoint get_send_deadline(const Route& route, Duration interval_min) const;
   bool is_protocol_confirmed(const Route& route) const;
   bool should_forward(TimePoint now, const Route& route) const;
-  void forward_signal(TimePoint now, const Address& router, ByteView datagram);
+  void forward_signal(TimePoint now, const Route& route, ByteView datagram);
 
   CallContext& context_;
   UserId user_;

@@ -59,9 +59,18 @@ void StateSender::send_due_probes(Schedule& schedule, bool defers_state) {
   }
 }
 
+// No audio depends on the last state, and hedges would add to the load of a relay that is full.
+// Before the answer, a nearby call that has its paths has the user's reaction time for a retry.
+bool StateSender::can_await_acknowledgement() const {
+  return state_.is_closing() ||
+         (paths_.is_near() && state_.local.phase != call::EndState::ANSWERED &&
+          state_.local.requested_path && state_.get_remote().requested_path);
+}
+
 Duration StateSender::get_retry_interval(TimePoint now, const Path& path) const {
-  if (!paths_.is_paced(now)) {
-    return get_hedge_interval(paths_.get_rtt(path));
+  if (!paths_.is_paced(now) || state_.is_closing()) {
+    const RttEstimator& rtt = paths_.get_rtt(path);
+    return can_await_acknowledgement() ? get_retransmit_interval(rtt) : get_hedge_interval(rtt);
   }
   return path.remote.protocol == Protocol::udp ? paced_retry_interval : paced_tcp_retry_interval;
 }
@@ -70,11 +79,7 @@ TimePoint StateSender::get_state_deadline(TimePoint now, const Path& path) const
   if (state_.is_acknowledged() || !path.is_usable()) {
     return no_deadline;
   }
-  const RttEstimator& rtt = paths_.get_rtt(path);
-  // No audio depends on the last state, and hedges would add to the load of a relay that is full.
-  const Duration interval = state_.is_closing()
-                                ? std::max(rtt.get_retransmit_timeout(), hedge_interval_min)
-                                : get_retry_interval(now, path);
+  const Duration interval = get_retry_interval(now, path);
   if (path.probed_version == state_.get_version() ||
       (path.receive_time == never && path.probe_timer.is_unanswered() && !state_.is_closing())) {
     return path.probe_timer.get_retry_time(interval);
@@ -84,7 +89,7 @@ TimePoint StateSender::get_state_deadline(TimePoint now, const Path& path) const
   const bool is_first = first_path == nullptr ||
                         (state_.local.requested_path == PathId::direct ? path.id == PathId::direct
                                                                        : &path == first_path);
-  const Duration delay = state_.is_closing() ? interval : other_paths_delay;
+  const Duration delay = can_await_acknowledgement() ? interval : other_paths_delay;
   const bool is_paced = paths_.is_paced(now) && !state_.is_closing() && &path != first_path;
   return std::max(state_.get_publish_time() + (is_first ? Duration{} : delay),
                   is_paced ? path.probe_timer.get_send_time() + interval : never);
@@ -103,7 +108,7 @@ TimePoint StateSender::get_relay_probe_deadline(TimePoint now, const Path& path)
         timer.get_retry_time(get_retry_interval(now, path)));
   }
   if (!path.is_confirmed()) {
-    return path.creation_time + (path.is_own ? get_hedge_interval(rtt) : Duration{});
+    return path.creation_time + (!path.is_own ? Duration{} : can_await_acknowledgement() ? get_loss_timeout(rtt) : get_hedge_interval(rtt));
   }
   const std::optional<PathId> requested_path = state_.get_remote().requested_path;
   const bool is_urgent = !paths_.is_paced(now) && audio_.is_streaming(now) &&

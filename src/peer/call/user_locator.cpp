@@ -31,7 +31,7 @@ void UserLocator::locate_user(Schedule& schedule, TimePoint start_time, bool may
   }
   is_index_stale_ = is_index_stale_ || schedule.is_due(get_hint_time(start_time));
   const bool is_early = may_be_starting && hint_.request_time < start_time + start_duration;
-  if (is_index_stale_ && schedule.is_due(hint_retry_time_) &&
+  if ((std::exchange(needs_date_, false) || is_index_stale_) && schedule.is_due(hint_retry_time_) &&
       try_start_lookup(schedule, hint_, start_time,
                        is_early ? start_hint_interval : lookup_interval_min)) {
     context_.directory.fetch_location_hint(

@@ -15,6 +15,8 @@ class UserLocator {
   /// user could be signing in right now.
   void locate_user(Schedule& schedule, TimePoint start_time, bool may_be_starting);
 
+  /// Makes locate_user ask the directory once at the start, for the date of an invite.
+  void request_date() { needs_date_ = true; }
   /// Makes locate_user ask the directory without waiting for the index.
   void distrust_index() { is_index_stale_ = true; }
 
@@ -57,6 +59,7 @@ class UserLocator {
   /// When the index last named supernodes; `never` if its last answer named none.
   TimePoint index_answer_time_ = never;
   TimePoint hint_retry_time_ = never;
+  bool needs_date_ = false;
   bool is_index_stale_ = false;
   bool has_hint_answer_ = false;
   bool is_user_unknown_ = false;

@@ -96,9 +96,11 @@ struct MediaDatagram {
   Cookie cookie{};
   Address observed_address;
   ByteView payload;
+  /// Not on the wire: the attachment that has passed a forwarded notice on.
+  Address forwarder;
 
   /// Returns whether a notice answers a ForwardedSignal, whose sender's address the router has not
-  /// seen. It then has no cookie.
+  /// seen. Its cookie is then that of the forwarder.
   bool is_forwarded() const { return observed_address == Address{}; }
 };
 

@@ -41,6 +41,10 @@ struct Invite {
   absl::InlinedVector<Address, attachments_max> attachments;
   /// The caller's lists do not have the callee as a contact. The callee's may be older.
   bool is_from_stranger = false;
+  /// The time from the dial to the signature, on the caller's clock.
+  Duration dial_age{};
+  /// The caller reaches each relay through the attachment that forwards its signals.
+  bool uses_proxies = false;
 };
 
 /// One transmission of an invite, and the payload of its signal.

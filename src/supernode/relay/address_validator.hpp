@@ -11,13 +11,12 @@ class AddressValidator {
  public:
   explicit AddressValidator(const overlay::Context& context);
 
+  call::Cookie compute_cookie(TimePoint time, const Endpoint& endpoint) const;
   bool is_cookie_valid(TimePoint now, const Endpoint& source, call::Cookie cookie) const;
   void send_notice(TimePoint now, const Endpoint& destination, call::MediaType type,
                    call::Token token, TrafficClass traffic_class, ByteView payload = {}) const;
 
  private:
-  call::Cookie compute_cookie(TimePoint time, const Endpoint& endpoint) const;
-
   Transport& transport_;
   crypto::ShortKey key_;
 };

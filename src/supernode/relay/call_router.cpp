@@ -152,6 +152,7 @@ void CallRouter::route_signal(TimePoint now, const Origin& origin,
   routed.set_observed_address(client.address.to_integer());
   routed.set_hold_duration_ms(to_milliseconds(hold_duration.value_or(Duration{})).count());
   routed.set_can_relay(relay_.can_admit(call::Reservation::FIRST_PATH));
+  routed.set_is_forwarded(origin.is_forwarded());
   port_.send_message(now, client.link, link::Channel::call_client, wire::serialize_message(routed));
 }
 
@@ -220,7 +221,7 @@ void CallRouter::send_notice(TimePoint now, const Origin& origin, call::MediaTyp
     return;
   }
   const wire::Writer notice =
-      call::encode_datagram(call::MediaDatagram{.type = type, .token = token, .payload = payload});
+      call::encode_datagram(call::MediaDatagram{.type = type, .token = token, .cookie = validator_.compute_cookie(now, origin.endpoint), .payload = payload});
   call::RoutedSignal routed;
   routed.mutable_forwarded()->set_sender(to_underlying(origin.sender));
   routed.mutable_forwarded()->set_notice(notice.get_view().data(), notice.size());
@@ -250,7 +251,9 @@ void CallRouter::handle_reply(TimePoint now, const link::Message& message,
     ++context_.drops.unauthenticated;
     return;
   }
-  route.reply_size_max = 0;
+  if (std::exchange(route.has_reply, true) || !route.origin.is_forwarded()) {
+    route.reply_size_max = 0;
+  }
   if (const auto secret = wire::parse_fixed_field<crypto::ShortKey>(reply.relay_secret())) {
     relay_.reserve_provisionally(now, message, *secret);
   }

@@ -51,13 +51,15 @@ class CallRouter final : public overlay::SupernodeComponent, private link::Handl
     bool is_forwarded() const { return link != link::LinkId{}; }
   };
 
-  /// Entitles `user` to one reply. The endpoint may be spoofed, hence the limit on its size.
+  /// Entitles `user` to one reply. The endpoint may be spoofed, hence the limit on its size. The
+  /// origin of a forwarded signal is a link, which gets a second reply: the notice of a ring.
   struct ReturnRoute {
     Origin origin;
     call::Token token{};
     UserId user{};
     std::size_t reply_size_max = 0;
     TimePoint expiry;
+    bool has_reply = false;
   };
 
   /// A signal for a user who is not attached.

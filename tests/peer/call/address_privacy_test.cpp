@@ -137,10 +137,14 @@ TEST_F(RelayOnlyCallerTest, ConnectsAtRoundTripsOf400Milliseconds) {
   expect_gaps_below(50ms);
 }
 
-// journal/bug-caller-learns-callee-address.md
-TEST_F(RelayOnlyCallerTest, ExpectedFailureConnectsAtRoundTripsOf700Milliseconds) {
+TEST_F(RelayOnlyCallerTest, ConnectsAtRoundTripsOf700Milliseconds) {
   network.one_way_delay = 350ms;
   start_ringing();
+  EXPECT_EQ(run_command(callee, CommandKind::answer), std::nullopt);
+  stream_audio(20s);
+  EXPECT_GT(caller.audio_frames.size(), 850);
+  EXPECT_GT(callee.audio_frames.size(), 850);
+  expect_gaps_below(50ms);
 }
 
 TEST_F(RelayOnlyCallerTest, SurvivesTheLossOfOneRelayAfterAnother) {

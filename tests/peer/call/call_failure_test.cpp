@@ -130,7 +130,7 @@ TEST_F(EndReasonTest, ShutdownHangsUp) {
 TEST_F(EndReasonTest, SignOutThatOnlyTheDirectoryReportsIsAHangUp) {
   start_ringing();
   world.signed_out_users.insert(caller.user);
-  EXPECT_EQ(wait_for_end(callee), CallEndReason::remote_hung_up);
+  EXPECT_EQ(wait_for_end(callee, 2s), CallEndReason::remote_hung_up);
 }
 
 TEST_F(EndReasonTest, ErrorWithoutTheDirectoryDoesNotShowThatTheCalleeIsOnline) {

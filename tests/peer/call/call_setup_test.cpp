@@ -16,7 +16,7 @@ TEST_F(CallSetupTest, RingsConnectsAndHangsUp) {
   EXPECT_EQ(caller.find_event(EventKind::call_connected)->user, "bob");
   EXPECT_EQ(as_string_view(callee.audio_frames.at(0)), audio_text);
   EXPECT_EQ(caller.call_party, callee.user);
-  EXPECT_EQ(world.hint_request_count, 0);
+  EXPECT_EQ(world.hint_request_count, 1) << "only the invite's date needs one";
 
   EXPECT_EQ(run_command(caller, CommandKind::hang_up), std::nullopt);
   EXPECT_EQ(wait_for_end(caller), CallEndReason::hung_up);
@@ -135,7 +135,8 @@ TEST_F(CallSetupTest, BurstOfCallsToOneUserRingsOnceAndTheRestAreBusy) {
 TEST_F(CallSetupTest, UsersWhoDialEachOtherShareOneCall) {
   sign_in_both();
   constexpr CallId other_id{43};
-  for (Duration offset = -100ms; offset <= 100ms; offset += 10ms) {
+  // A callee rings after four one-way delays, and then cannot dial.
+  for (Duration offset = -99ms; offset <= 99ms; offset += 9ms) {
     SCOPED_TRACE(to_milliseconds(offset).count());
     const auto [first, second] =
         offset < 0ms ? std::pair(&caller, &callee) : std::pair(&callee, &caller);
@@ -306,18 +307,18 @@ TEST_F(CallCostTest, PunchedCallOnALocalNetworkSendsSupernodesFourDatagrams) {
 
 TEST_F(CallCostTest, PunchedCallOnAWideAreaNetworkAddsHedgesAndTheStandbyRelay) {
   can_punch = true;
-  EXPECT_EQ(count_supernode_datagrams(50ms), 25);
+  EXPECT_EQ(count_supernode_datagrams(50ms), 17);
 }
 
 TEST_F(CallCostTest, RelayOnlyCallAcknowledgesEachChangeOnce) {
   callee.is_relay_only = true;
-  EXPECT_EQ(count_supernode_datagrams(100us), 14);
+  EXPECT_EQ(count_supernode_datagrams(100us), 9);
 }
 
 // It includes the links between the two ends' supernodes, which later calls share.
 TEST_F(CallCostTest, RelayOnlyCallerAddsAHopToEachDatagram) {
   caller.is_relay_only = callee.is_relay_only = true;
-  EXPECT_EQ(count_supernode_datagrams(100us), 34);
+  EXPECT_EQ(count_supernode_datagrams(100us), 21);
 }
 
 TEST_F(CallCostTest, FailedPunchLeavesTheStatesToTheRelay) {
@@ -342,6 +343,7 @@ TEST_F(CallCostTest, CalleeStopsItsFastHeartbeatsWhenTheCallerIsGone) {
 }
 
 TEST_F(CallCostTest, CallerBacksOffWhileItsRelayDropsEverything) {
+  world.has_hints = false;  // A dated invite would ring.
   sign_in_both();
   int packet_count = 0;
   filter = [&](const Packet& packet) {

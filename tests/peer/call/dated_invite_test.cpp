@@ -111,7 +111,19 @@ TEST_F(DatedInviteTest, RingEndsIfTheCallerNeverConfirmsIt) {
   EXPECT_EQ(wait_for_end(callee, command_timeout), CallEndReason::connection_lost);
 }
 
-TEST_F(DatedInviteTest, HangUpBeforeTheReplyReachesTheCallee) {
+TEST_F(DatedInviteTest, HangUpBeforeTheReplyEndsTheRingWithTheFirstPacket) {
+  dial_callee(caller);
+  network.run_for(5 * network.one_way_delay);
+  run_command(caller, CommandKind::hang_up);
+  EXPECT_EQ(wait_for_end(callee, 3 * network.one_way_delay), CallEndReason::remote_hung_up);
+  network.run_for(10s);
+  EXPECT_EQ(caller.poll_timeout(), no_deadline);
+}
+
+// At this distance the ring waits for the first packet.
+TEST_F(CallTest, HangUpBeforeTheReplyReachesTheCallee) {
+  network.one_way_delay = 100ms;
+  sign_in_both();
   dial_callee(caller);
   network.run_for(5 * network.one_way_delay);
   run_command(caller, CommandKind::hang_up);

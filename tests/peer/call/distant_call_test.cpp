@@ -89,9 +89,7 @@ TEST(DistantAnswerTest, CalleeThatIsAsFarFromTheDirectoryIsHeardInTime) {
   }
 }
 
-// Without witnesses, its permit is short, and dated by the invite, which took a detour:
-// journal/answer-permits.md.
-TEST_F(EarlyAnswerTest, ExpectedFailureCalleeThatIsAsFarFromTheDirectoryIsHeardInTime) {
+TEST_F(EarlyAnswerTest, CalleeThatIsAsFarFromTheDirectoryNeedsNoWitnesses) {
   caller.cached_attachments = list_supernodes(3);
   EXPECT_TRUE(has_prompt_audio(800ms));
 }

@@ -70,12 +70,18 @@ INSTANTIATE_TEST_SUITE_P(SlowestLinks, FullUplinkTest,
 
 using SlowCalleeTest = DropTailFixture;
 
-// Each state that precedes a packet of audio displaces it.
-TEST_F(SlowCalleeTest, ExpectedFailureLowRateFitsABufferOfOnePacket) {
-  follows_rate = can_punch = true;
-  limit_uplink(callee, 20, 10ms);
-  connect_call();
-  expect_delivery_above(0.93);
+// Each state that precedes a packet of audio displaces it, so the result depends on their phases.
+TEST(SlowCalleePhaseTest, ExpectedFailureLowRateFitsABufferOfOnePacket) {
+  struct SlowCall : DropTailFixture {
+    void TestBody() override {}
+  };
+  for (Duration audio_delay{}; audio_delay < 120ms; audio_delay += 13ms) {
+    SlowCall call;
+    call.follows_rate = call.can_punch = true;
+    call.limit_uplink(call.callee, 20, 10ms);
+    call.connect_call(audio_delay);
+    call.expect_delivery_above(0.93);
+  }
 }
 
 // The emulator sends no acknowledgements, so their rate is subtracted from the link's.

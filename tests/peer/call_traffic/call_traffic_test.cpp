@@ -139,27 +139,27 @@ TEST(CallTrafficTest, DirectCallToAContactThatRingsTenSeconds) {
 }
 
 TEST(CallTrafficTest, DirectCallToAStrangerThatRingsTenSeconds) {
-  EXPECT_LE(count_call_datagrams({.can_punch = true}), 25);
+  EXPECT_LE(count_call_datagrams({.can_punch = true}), 26);
 }
 
 TEST(CallTrafficTest, RelayedCallToAContactThatRingsTenSeconds) {
-  EXPECT_LE(count_call_datagrams({.is_contact = true}), 60);
+  EXPECT_LE(count_call_datagrams({.is_contact = true}), 70);
 }
 
 TEST(CallTrafficTest, RelayedCallToAStrangerThatRingsTenSeconds) {
-  EXPECT_LE(count_call_datagrams({}), 60);
+  EXPECT_LE(count_call_datagrams({}), 72);
 }
 
 TEST(CallTrafficTest, RelayOnlyCallThatRingsTenSeconds) {
-  EXPECT_LE(count_call_datagrams({.is_relay_only = true}), 60);
+  EXPECT_LE(count_call_datagrams({.is_relay_only = true}), 77);
 }
 
 TEST(CallTrafficTest, LocalDirectCallThatIsAnsweredAtOnce) {
-  EXPECT_LE(count_call_datagrams({.can_punch = true, .one_way_delay = 100us}, 0s), 7);
+  EXPECT_LE(count_call_datagrams({.can_punch = true, .one_way_delay = 100us}, 0s), 8);
 }
 
 TEST(CallTrafficTest, LocalRelayOnlyCallThatIsAnsweredAtOnce) {
-  EXPECT_LE(count_call_datagrams({.is_relay_only = true, .one_way_delay = 100us}, 0s), 12);
+  EXPECT_LE(count_call_datagrams({.is_relay_only = true, .one_way_delay = 100us}, 0s), 13);
 }
 
 // The fraction covers the waits for the log.
