@@ -388,8 +388,13 @@ void CallConnection::send_due_states(Schedule& schedule) {
   }
   // A caller that has fallen silent has most likely given up.
   const Path* send_path = state_.find_send_path(paths_);
-  sender_.send_heartbeat(schedule, selector_.is_isolated() ? heartbeat_interval :
-      get_heartbeat(paths_.is_caller(), send_path != nullptr && send_path->is_relay() && !is_punch_pending(schedule)).interval);
+  sender_.send_heartbeat(
+      schedule,
+      selector_.is_isolated()
+          ? heartbeat_interval
+          : get_heartbeat(paths_.is_caller(), send_path != nullptr && send_path->is_relay() &&
+                                                  !is_punch_pending(schedule))
+                .interval);
 }
 
 bool CallConnection::is_ready_for_audio(Schedule& schedule) const {
@@ -399,10 +404,10 @@ bool CallConnection::is_ready_for_audio(Schedule& schedule) const {
   const auto is_prompt = [&](const Path& path) {
     const Duration rtt =
         path.rtt.has_sample() ? path.rtt.get_rtt() : start_time_ - path.creation_time;
-    return path.is_confirmed() && rtt <= knob("K_PATH", 400);
+    return path.is_confirmed() && rtt <= prompt_rtt_max;
   };
   return std::ranges::count_if(paths_, has_delivered) > 1 ||
-         ((!is_redundant() || knob("K_TCP",0) > 0ms) && std::ranges::any_of(paths_, is_prompt)) ||
+         (!is_redundant() && std::ranges::any_of(paths_, is_prompt)) ||
          (has_media_path() && schedule.is_due(start_time_ + get_loss_timeout(get_typical_rtt())));
 }
 
@@ -488,9 +493,8 @@ bool CallConnection::is_punch_pending(Schedule& schedule) const {
 // suffice for as long as the relay is known to have worked within a probe interval.
 bool CallConnection::needs_second_relay(Schedule& schedule) {
   const Path* first_relay = paths_.find_path(PathId::first_relay);
-  if (paths_.is_distant() || is_redundant() ||
-      is_isolated(schedule) || first_relay == nullptr || first_relay->is_draining ||
-      !state_.local.requested_path) {
+  if (paths_.is_distant() || is_redundant() || is_isolated(schedule) || first_relay == nullptr ||
+      first_relay->is_draining || !state_.local.requested_path) {
     return true;
   }
   if (state_.local.phase == call::EndState::CONFIRMED) {
@@ -501,7 +505,6 @@ bool CallConnection::needs_second_relay(Schedule& schedule) {
     return state_.local.phase == call::EndState::ANSWERED &&
            schedule.is_due(answer_time_ + slow_probe_interval);
   }
-  if (knob("K_LATE2",0) > 0ms && paths_.is_near()) { return audio_.is_streaming(schedule.now) || (answer_time_ != no_deadline && schedule.is_due(answer_time_ + get_retransmit_interval(get_typical_rtt()))); }
   // The punch shows within a round trip whether the call gets the direct path.
   return audio_.is_streaming(schedule.now) || !paths_.is_near() ||
          (!is_punch_pending(schedule) &&

@@ -168,9 +168,8 @@ void CallManager::handle_media_datagram(TimePoint now, const Endpoint& source, B
   }
   parsed->forwarder = forwarder;
   if (std::ranges::any_of(
-                 calls_,
-                 [&](const auto& call) { return call->handle_datagram(now, source, *parsed); }) ||
-             key_exchange_.handle_datagram(now, source, *parsed)) {
+          calls_, [&](const auto& call) { return call->handle_datagram(now, source, *parsed); }) ||
+      key_exchange_.handle_datagram(now, source, *parsed)) {
     update_calls(now);
   } else {
     ++context_.peer.drops.unauthenticated;
@@ -187,12 +186,13 @@ void CallManager::handle_message(TimePoint now, const link::Message& message) {
   }
   if (signal->has_forwarded()) {
     handle_media_datagram(now, {wire::to_address(signal->forwarded().router())},
-                    as_byte_view(signal->forwarded().notice()), message.source.address);
+                          as_byte_view(signal->forwarded().notice()), message.source.address);
     return;
   }
   const ByteView payload = as_byte_view(signal->payload());
-  const ReturnRoute route{message.link, message.source, signal->return_id(),
-                          wire::to_address(signal->observed_address()), signal->can_relay(), signal->is_forwarded()};
+  const ReturnRoute route{message.link,        message.source,
+                          signal->return_id(), wire::to_address(signal->observed_address()),
+                          signal->can_relay(), signal->is_forwarded()};
   if (payload.front() == to_underlying(call::SignalType::invite)) {
     call::InviteCopy copy = call::parse_invite_copy(payload);
     copy.age += std::chrono::milliseconds(signal->hold_duration_ms());

@@ -6,7 +6,6 @@
 
 namespace cedarline::peer {
 
-#define knob(name, value) ([] { static const Duration v = std::chrono::milliseconds(getenv(name) ? atoi(getenv(name)) : value); return v; }())
 /// The time of an event that has not happened. Add to it and compare; subtracting overflows.
 inline constexpr TimePoint never = TimePoint::min();
 
@@ -17,7 +16,7 @@ inline constexpr Duration hedge_interval_min = 100ms;
 inline constexpr Duration prompt_rtt_max = 400ms;
 
 /// Up to this round trip, the same holds for a loss that is repaired only after its timeout.
-#define retransmit_rtt_max knob("K_NEAR", 300)
+inline constexpr Duration retransmit_rtt_max = 300ms;
 
 /// Returns the interval at which an urgent packet is repeated. It is shorter than a wide-area round
 /// trip, because the deadlines of the ring and the first audio do not grow with the round trip.

@@ -31,7 +31,7 @@ inline Heartbeat get_ringing_callee_heartbeat(bool is_relayed, Duration relay_rt
   // The last heartbeat in transit, the relay's challenge, the bind, the answer and the first frame.
   const Duration timeout = audio_delay_max - relay_rtt * 9 / 4;
   // A direct heartbeat costs no supernode anything.
-  return is_relayed && timeout > fast_heartbeat.silence_timeout && knob("K_HB", 1) > 0ms
+  return is_relayed && timeout > fast_heartbeat.silence_timeout
              ? Heartbeat{timeout - jitter_margin, timeout}
              : fast_heartbeat;
 }

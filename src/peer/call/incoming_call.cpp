@@ -12,7 +12,8 @@ constexpr Duration ring_notice_margin = 60ms;
 constexpr Duration fresh_permit_timeout = 700ms;
 
 /// The supernode that delivered first is alive, forwards, and has the shortest path.
-FirstRelay choose_first_relay(const call::Invite& invite, const ReturnRoute& route, const overlay::AddressList& attachments) {
+FirstRelay choose_first_relay(const call::Invite& invite, const ReturnRoute& route,
+                              const overlay::AddressList& attachments) {
   const Address& router = route.supernode.address;
   const auto other =
       std::ranges::find_if(attachments, std::bind_front(std::not_equal_to(), router));
@@ -83,7 +84,7 @@ void IncomingCall::handle_invite(TimePoint now, Duration age, const ReturnRoute&
   if (connection == nullptr ||
       (!is_first && get_stage() != Stage::ended && connection->is_near() &&
        connection->is_first_relay_reachable() &&
-       now < reply_time_ + std::min(connection->get_typical_rtt().get_rtt(), 2 * caller_rtt_) && knob("K_ONE",1) > 0ms)) {
+       now < reply_time_ + std::min(connection->get_typical_rtt().get_rtt(), 2 * caller_rtt_))) {
     return;
   }
   connection->send_invite_reply(now, route, reply_);
@@ -236,8 +237,7 @@ bool IncomingCall::can_notify_caller(TimePoint now) const {
 
 // The caller's first packet follows the invite by one round trip, and so precedes any answer.
 bool IncomingCall::expects_prompt_path() const {
-  return connection->is_first_relay_reachable() &&
-         connection->get_typical_rtt().get_rtt() <= knob("K_EARLY", 300);
+  return connection->is_first_relay_reachable() && connection->is_near();
 }
 
 // The user may answer at once and must then be heard, so the ring waits for a media path for as
@@ -246,7 +246,7 @@ bool IncomingCall::is_ring_due(Schedule& schedule) const {
   return schedule.now < permits_.get_ring_start_limit() && is_fresh(schedule.now) &&
          can_notify_caller(schedule.now) &&
          (expects_prompt_path() || connection->is_ready_for_audio(schedule) ||
-          (schedule.is_due(dial_time_ + knob("K_RING", 2500)) && !connection->is_refused_by_relays()));
+          (schedule.is_due(dial_time_ + ring_delay_max) && !connection->is_refused_by_relays()));
 }
 
 // The caller may not have the first reply yet, and would need another round trip to learn the end.

@@ -36,7 +36,8 @@ OutgoingCall::OutgoingCall(CallContext& context, TimePoint now, CommandId comman
       reply_deadline_(context.peer.get_command_deadline(now)),
       signals_(context, remote_session.user),
       ephemeral_keys_(context.generate_ephemeral_keys()) {
-  if (context.get_typical_rtt().get_rtt() >= dated_invite_rtt_min && !context.is_directory_silent && knob("K_DATE",1) > 0ms) {
+  if (context.get_typical_rtt().get_rtt() >= dated_invite_rtt_min && !context.is_directory_silent &&
+      knob("K_DATE", 1) > 0ms) {
     signals_.get_locator().request_date();
   }
 }
@@ -117,7 +118,8 @@ bool OutgoingCall::handle_datagram(TimePoint now, const Endpoint& source,
   }
   if (!datagram.payload.empty() &&
       datagram.payload.front() == to_underlying(call::SignalType::packet)) {
-    return connection != nullptr && connection->handle_routed_packet(now, datagram.payload, nullptr);
+    return connection != nullptr &&
+           connection->handle_routed_packet(now, datagram.payload, nullptr);
   }
   if (!std::ranges::equal(datagram.payload, reply_)) {
     handle_invite_reply(now, datagram.payload);

@@ -20,7 +20,8 @@ class PermitRenewer {
   void renew_permit(Schedule& schedule, Duration dial_age);
 
   /// Asks for a permit whose request follows this call. No clock is needed to trust that one, so a
-  /// pause of the machine cannot hide an earlier takeover. If it `is_urgent`, every replica is asked.
+  /// pause of the machine cannot hide an earlier takeover. If it `is_urgent`, every replica is
+  /// asked.
   void require_fresh_permit(TimePoint now, bool is_urgent) {
     is_urgent_ = is_urgent;
     first_fresh_number_ = request_count_ + 1;

@@ -162,8 +162,10 @@ bool SignalSender::should_forward(TimePoint now, const Route& route) const {
 // the time to return a reply.
 void SignalSender::forward_signal(TimePoint now, const Route& route, ByteView datagram) {
   constexpr int reply_round_trip_count = 4;
-  const Duration period = std::min<Duration>(reply_round_trip_count * get_retransmit_interval(context_.get_typical_rtt()), ring_delay_max);
-  const auto turn = static_cast<std::size_t>(&route - routes_.data() + (now - route.start_time) / period);
+  const Duration period = std::min<Duration>(
+      reply_round_trip_count * get_retransmit_interval(context_.get_typical_rtt()), ring_delay_max);
+  const auto turn =
+      static_cast<std::size_t>(&route - routes_.data() + (now - route.start_time) / period);
   const overlay::AddressList& attachments = context_.attachments.get_attachments();
   const Address& attachment = attachments[turn % attachments.size()];
   call::RoutedSignal message;

@@ -108,7 +108,9 @@ TimePoint StateSender::get_relay_probe_deadline(TimePoint now, const Path& path)
         timer.get_retry_time(get_retry_interval(now, path)));
   }
   if (!path.is_confirmed()) {
-    return path.creation_time + (!path.is_own ? Duration{} : can_await_acknowledgement() ? get_loss_timeout(rtt) : get_hedge_interval(rtt));
+    return path.creation_time + (!path.is_own                  ? Duration{}
+                                 : can_await_acknowledgement() ? get_loss_timeout(rtt)
+                                                               : get_hedge_interval(rtt));
   }
   const std::optional<PathId> requested_path = state_.get_remote().requested_path;
   const bool is_urgent = !paths_.is_paced(now) && audio_.is_streaming(now) &&

@@ -16,9 +16,9 @@ constexpr std::size_t reply_size_max =
     common_size_max + sizeof(std::uint32_t) + 1 + wire::address_size;
 /// A call router that holds an invite answers it with a notice, and later with the reply.
 constexpr std::size_t invite_size_min = notice_size + reply_size_max;
-constexpr std::size_t invite_size_max = common_size_max + sizeof(CallId) + sizeof(UserId) + 1 +
-                                        user_name_size_max + sizeof(InviteDate) +
-                                        attachments_max * wire::address_size + sizeof(ShortDuration) + 2;
+constexpr std::size_t invite_size_max =
+    common_size_max + sizeof(CallId) + sizeof(UserId) + 1 + user_name_size_max +
+    sizeof(InviteDate) + attachments_max * wire::address_size + sizeof(ShortDuration) + 2;
 static_assert(std::max(invite_size_min, invite_size_max) + sizeof(ShortDuration) <=
               signal_payload_size_max);
 

@@ -220,8 +220,11 @@ void CallRouter::send_notice(TimePoint now, const Origin& origin, call::MediaTyp
     validator_.send_notice(now, origin.endpoint, type, token, TrafficClass::call_setup, payload);
     return;
   }
-  const wire::Writer notice =
-      call::encode_datagram(call::MediaDatagram{.type = type, .token = token, .cookie = validator_.compute_cookie(now, origin.endpoint), .payload = payload});
+  const wire::Writer notice = call::encode_datagram(
+      call::MediaDatagram{.type = type,
+                          .token = token,
+                          .cookie = validator_.compute_cookie(now, origin.endpoint),
+                          .payload = payload});
   call::RoutedSignal routed;
   routed.mutable_forwarded()->set_sender(to_underlying(origin.sender));
   routed.mutable_forwarded()->set_notice(notice.get_view().data(), notice.size());
