@@ -35,7 +35,7 @@ static_assert(saturated_batch_interval < batch_open_duration_max);
 /// For each entry, so that tick_delay_ is a minimum over about the last 50.
 constexpr Duration tick_delay_increment = 20us;
 /// Password sign-ins wait while a replica has no exact clock, and only batches end that wait.
-constexpr Duration clock_search_heartbeat_interval = heartbeat_interval / 5;
+constexpr Duration clock_search_heartbeat_interval = heartbeat_interval / 10;
 /// By then the client has retransmitted, or has passed its deadline.
 constexpr Duration batch_lifetime = 3s;
 
