@@ -76,18 +76,19 @@ void OutgoingCall::send_invites(Schedule& schedule, const overlay::SessionInfo& 
     const bool is_optional = !invite_.empty() && dated_epoch_ == Epoch{} && connection == nullptr &&
                              2 * context.get_typical_rtt().get_rtt() <= prompt_rtt_max;
     dated_epoch_ = hint.epoch;
-    invite_ = call::sign_invite(context.peer.suite, context.peer.keys.signing,
-                                {.ticket = session.ticket,
-                                 .call_id = get_id(),
-                                 .callee = remote_session.user,
-                                 .ephemeral_key = ephemeral_keys_.public_key,
-                                 .caller_name = session.user_name,
-                                 .date = {hint.epoch, hint.log_time},
-                                 .rtt = context.get_typical_rtt().get_rtt(),
-                                 .attachments = context.attachments.get_attachments(),
-                                 .is_from_stranger = context.contacts.is_known_stranger(remote_session.user),
-.dial_age = now - creation_time,
-                                 .uses_proxies = !context.peer.config.allows_direct_media});
+    invite_ = call::sign_invite(
+        context.peer.suite, context.peer.keys.signing,
+        {.ticket = session.ticket,
+         .call_id = get_id(),
+         .callee = remote_session.user,
+         .ephemeral_key = ephemeral_keys_.public_key,
+         .caller_name = session.user_name,
+         .date = {hint.epoch, hint.log_time},
+         .rtt = context.get_typical_rtt().get_rtt(),
+         .attachments = context.attachments.get_attachments(),
+         .is_from_stranger = context.contacts.is_known_stranger(remote_session.user),
+         .dial_age = now - creation_time,
+         .uses_proxies = !context.peer.config.allows_direct_media});
     if (is_optional) {
       signals_.restart_first_signal();
     } else {
