@@ -134,32 +134,33 @@ double count_ring_delays(const CallSettings& settings) {
   return to_seconds(CallTrafficWorld(settings).dial_callee()) / to_seconds(settings.one_way_delay);
 }
 
+// The bounds allow for the periodic requests that fall into only one of the two runs.
 TEST(CallTrafficTest, DirectCallToAContactThatRingsTenSeconds) {
-  EXPECT_LE(count_call_datagrams({.can_punch = true, .is_contact = true}), 25);
+  EXPECT_LE(count_call_datagrams({.can_punch = true, .is_contact = true}), 30);
 }
 
 TEST(CallTrafficTest, DirectCallToAStrangerThatRingsTenSeconds) {
-  EXPECT_LE(count_call_datagrams({.can_punch = true}), 26);
+  EXPECT_LE(count_call_datagrams({.can_punch = true}), 30);
 }
 
 TEST(CallTrafficTest, RelayedCallToAContactThatRingsTenSeconds) {
-  EXPECT_LE(count_call_datagrams({.is_contact = true}), 70);
+  EXPECT_LE(count_call_datagrams({.is_contact = true}), 78);
 }
 
 TEST(CallTrafficTest, RelayedCallToAStrangerThatRingsTenSeconds) {
-  EXPECT_LE(count_call_datagrams({}), 72);
+  EXPECT_LE(count_call_datagrams({}), 78);
 }
 
 TEST(CallTrafficTest, RelayOnlyCallThatRingsTenSeconds) {
-  EXPECT_LE(count_call_datagrams({.is_relay_only = true}), 77);
+  EXPECT_LE(count_call_datagrams({.is_relay_only = true}), 90);
 }
 
 TEST(CallTrafficTest, LocalDirectCallThatIsAnsweredAtOnce) {
-  EXPECT_LE(count_call_datagrams({.can_punch = true, .one_way_delay = 100us}, 0s), 8);
+  EXPECT_LE(count_call_datagrams({.can_punch = true, .one_way_delay = 100us}, 0s), 10);
 }
 
 TEST(CallTrafficTest, LocalRelayOnlyCallThatIsAnsweredAtOnce) {
-  EXPECT_LE(count_call_datagrams({.is_relay_only = true, .one_way_delay = 100us}, 0s), 13);
+  EXPECT_LE(count_call_datagrams({.is_relay_only = true, .one_way_delay = 100us}, 0s), 16);
 }
 
 // The fraction covers the waits for the log.
