@@ -9,6 +9,8 @@ namespace {
 
 /// A timeout is ten ticks, and between two pauses a member sees one or two.
 constexpr int pauses_per_election_timeout = 8;
+constexpr Duration sync_delay_min = 200ms;
+constexpr Duration sync_delay_max = 2s;
 
 /// One member is replaced at a time, by index and the leader last, while every other replica votes.
 /// With a second voter out, one crash could end the quorum, and a formation would need that
@@ -46,8 +48,19 @@ bool is_any_leader(const ClusterView& view) {
 
 }  // namespace
 
+Duration find_sync_delay(const ClusterView& view) {
+  std::vector<Duration> durations;
+  for (const std::uint32_t index : list_indexes(view.get_reachable_replicas())) {
+    durations.emplace_back(view.statuses[index]->sync_duration_ms() * 1ms);
+  }
+  std::ranges::sort(durations);
+  const Duration delay = durations[view.get_service_quorum().get_copy_count(durations.size()) - 1];
+  return delay >= sync_delay_min ? std::min(delay, sync_delay_max) : Duration();
+}
+
 bool ElectionTimeoutPolicy::is_timeout_short(const ClusterView& view) const {
-  return is_timeout_short_for(view, view.get_reachable_replicas(), view.rtts);
+  return (has_sync_delay_ && find_sync_delay(view) == 0s) ||
+         is_timeout_short_for(view, view.get_reachable_replicas(), view.rtts);
 }
 
 bool ElectionTimeoutPolicy::is_timeout_short_for(const ClusterView& view, ReplicaSet replicas,

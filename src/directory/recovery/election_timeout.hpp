@@ -17,6 +17,10 @@ inline Duration compute_election_timeout(Duration rtt_max) {
   return std::max(election_timeout_min + rtt_max, 3 * rtt_max);
 }
 
+/// A vote also waits for the voter's disk. Returns how long a majority takes to sync, or 0 if
+/// election_timeout_min covers that.
+Duration find_sync_delay(const ClusterView& view);
+
 /// etcd fixes a member's election timeout at its start. Once the round trip has grown past it, the
 /// member wins elections first, but resigns before the first acknowledgement reaches it. This
 /// decides when such a member stops, so that one with a longer timeout replaces it.
@@ -29,8 +33,9 @@ class ElectionTimeoutPolicy {
   /// Leaders that each last less than confirmation_duration are tolerated for this long.
   static constexpr Duration election_duration_max = 10s;
 
-  explicit ElectionTimeoutPolicy(Duration initial_rtt_max)
-      : election_timeout_(compute_election_timeout(initial_rtt_max)) {}
+  explicit ElectionTimeoutPolicy(Duration initial_rtt_max, Duration initial_sync_delay = {})
+      : election_timeout_(compute_election_timeout(initial_rtt_max + initial_sync_delay)),
+        has_sync_delay_(initial_sync_delay > 0s) {}
 
   /// Returns MemberStatus::has_short_election_timeout. Only the nearest majority counts: a member
   /// that stopped for one slow link would make the quorum depend on that link.
@@ -58,6 +63,8 @@ class ElectionTimeoutPolicy {
                             std::span<const Duration> rtts) const;
 
   Duration election_timeout_;
+  /// The member is also replaced once the disks are fast, since it would delay a failover.
+  bool has_sync_delay_;
   TimePoint confirmation_time_ = no_deadline;
   /// When the present leader will count as lasting.
   TimePoint stability_time_ = no_deadline;

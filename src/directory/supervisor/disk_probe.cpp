@@ -3,8 +3,6 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
-#include <algorithm>
-#include <array>
 #include <tuple>
 
 #include "runtime/clock.hpp"
@@ -58,6 +56,10 @@ void DiskProbe::probe_disk() {
   const runtime::Descriptor directory(open(directory_.get_root().c_str(), O_DIRECTORY | O_CLOEXEC));
   if (directory.is_open() && futimens(directory.get(), nullptr) == 0) {
     fsync(directory.get());
+    sync_durations_.modify([&](auto& durations) {
+      std::shift_right(durations.begin(), durations.end(), 1);
+      durations.front() = get_wait_duration();
+    });
   }
 }
 

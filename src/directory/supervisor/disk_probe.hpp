@@ -1,10 +1,13 @@
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <atomic>
 #include <thread>
 
 #include "base/time.hpp"
 #include "directory/disk/data_directory.hpp"
+#include "directory/supervisor/guarded.hpp"
 
 namespace cedarline::directory {
 
@@ -19,6 +22,8 @@ class DiskProbe {
   Duration get_wait_duration() const;
   /// As of the last probe that could measure it.
   std::uintmax_t get_free_space() const { return free_space_; }
+  /// The shortest of the last three, so that a single stall does not count.
+  Duration get_sync_duration() const { return std::ranges::min(sync_durations_.load()); }
 
  private:
   void probe_disk();
@@ -27,6 +32,7 @@ class DiskProbe {
   const DataDirectory& directory_;
   std::atomic<TimePoint> start_time_ = no_deadline;
   std::atomic<std::uintmax_t> free_space_ = 0;
+  Guarded<std::array<Duration, 3>> sync_durations_;
   std::jthread thread_;
 };
 

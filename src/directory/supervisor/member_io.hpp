@@ -13,6 +13,9 @@ struct MemberStart {
   /// Absent for an initial voter of a generation.
   std::optional<std::uint64_t> learner_id;
   bool is_forced = false;
+  /// Its election timeout follows their sum.
+  Duration rtt_max{};
+  Duration sync_delay{};
 };
 
 /// Destroying it kills the member.

@@ -87,14 +87,14 @@ class MemberWatcher {
 
  public:
   MemberWatcher(SupervisorState& state, MemberIo& io, std::uint64_t log_retention_size,
-                RunningMember& process, const MemberStart& start, Duration initial_rtt_max)
+                RunningMember& process, const MemberStart& start)
       : state_(state),
         io_(io),
         log_retention_size_(log_retention_size),
         process_(process),
         learner_id_(start.learner_id),
         member_(std::make_shared<VotingMember>(process.get_client(), start.generation)),
-        timeout_policy_(initial_rtt_max) {}
+        timeout_policy_(start.rtt_max, start.sync_delay) {}
 
   /// Returns why the member has to stop.
   std::string watch_member(const std::stop_token& stop_token) {
@@ -317,7 +317,7 @@ void MemberSupervisor::run_member(const std::stop_token& stop_token) {
     state_.voting_member.store(nullptr);
     state_.member_status.store({});
   };
-  const std::optional<MemberStart> start = guard_.wait_for_start(stop_token);
+  std::optional<MemberStart> start = guard_.wait_for_start(stop_token);
   if (!start) {
     return;
   }
@@ -329,17 +329,19 @@ void MemberSupervisor::run_member(const std::stop_token& stop_token) {
     status.set_activity(start->learner_id ? "catching up as a learner" : "electing a leader");
     *status.mutable_generation() = start->generation;
   });
-  const Duration rtt_max = state_.get_view().rtt_max;
+  start->rtt_max = state_.get_view().rtt_max;
+  start->sync_delay = recovery::find_sync_delay(state_.get_view());
   log_event("member_started", {{"generation", start->generation.number()},
                                {"is_learner", start->learner_id.has_value()},
-                               {"rtt_max_ms", rtt_max / 1ms}});
+                               {"rtt_max_ms", start->rtt_max / 1ms},
+                               {"sync_delay_ms", start->sync_delay / 1ms}});
   auto process = io_.start_member(*start);
   if (start->learner_id && has_missed_own_proposal(state_, io_, *process)) {
     // Its promotion has not been requested, so no vote or commit depends on its disk.
     process.reset();
     process = io_.start_member(*start);
   }
-  MemberWatcher watcher(state_, io_, log_retention_size_, *process, *start, rtt_max);
+  MemberWatcher watcher(state_, io_, log_retention_size_, *process, *start);
   log_event("member_stopped", {{"reason", watcher.watch_member(stop_token)}});
   // A failed task is repeated with a back-off, and each admission costs the others several commits.
   if (state_.member_status.load().role() == recovery::ROLE_LEARNER && process->wait_for_exit({})) {

@@ -70,6 +70,7 @@ class ReplicaState final : public SupervisorState {
 
  private:
   Duration get_disk_wait_duration() const override;
+  Duration get_sync_duration() const override { return disk_probe.get_sync_duration(); }
   recovery::ClusterView get_peer_view() const override;
 
   std::map<std::uint32_t, std::unique_ptr<PeerMonitor>> peers_;

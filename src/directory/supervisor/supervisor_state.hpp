@@ -108,6 +108,7 @@ class SupervisorState {
  private:
   /// Returns for how long a write to the disk has been waiting.
   virtual Duration get_disk_wait_duration() const = 0;
+  virtual Duration get_sync_duration() const { return {}; }
   /// Returns the view without the own status.
   virtual recovery::ClusterView get_peer_view() const = 0;
 

@@ -93,8 +93,8 @@ class SystemMemberIo final : public MemberIo {
     // A learner takes its id from the first member that answers. Only the one that admitted it has
     // surely applied that: any other may still list the predecessor at this address.
     state_.only_dialled_index.store(start.learner_id ? admitting_index_ : std::nullopt);
-    auto process = etcd::MemberProcess::start_clustered(state_.host, log_path_, start.slot,
-                                                        start.members, state_.get_view().rtt_max);
+    auto process = etcd::MemberProcess::start_clustered(
+        state_.host, log_path_, start.slot, start.members, start.rtt_max + start.sync_delay);
     const TimePoint deadline = state_.read_clock() + member_list_timeout;
     while (!fs::exists(log_path_ / "member/wal") && state_.read_clock() < deadline &&
            !process->wait_for_exit(state_poll_interval)) {

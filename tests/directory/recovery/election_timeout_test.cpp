@@ -55,6 +55,18 @@ TEST_F(ElectionTimeoutTest, OneMemberIsReplacedAtATimeAndTheLeaderLast) {
   EXPECT_EQ(choose_action_after(ElectionTimeoutPolicy::confirmation_duration), Action::stop_member);
 }
 
+TEST_F(ElectionTimeoutTest, AllowsForTheDisksOfAMajorityOnlyWhileTheyAreSlow) {
+  view.rtts = {};
+  view.statuses[1]->set_sync_duration_ms(900);
+  EXPECT_EQ(find_sync_delay(view), 0s);
+  view.statuses[2]->set_sync_duration_ms(500);
+  EXPECT_EQ(find_sync_delay(view), 500ms);
+  policy = ElectionTimeoutPolicy(0ms, find_sync_delay(view));
+  EXPECT_EQ(choose_action_after(1h), Action::none);
+  view.statuses[2]->set_sync_duration_ms(20);
+  EXPECT_EQ(choose_action_after(ElectionTimeoutPolicy::confirmation_duration), Action::stop_member);
+}
+
 TEST_F(ElectionTimeoutTest, MemberKeepsItsVoteWhileAnotherOfFiveRejoins) {
   view = make_distant_view(5);
   get_member(view, 4).set_role(ROLE_LEARNER);
