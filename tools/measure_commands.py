@@ -8,12 +8,14 @@ from pathlib import Path
 
 sys.path.append(str(Path(__file__).resolve().parent.parent / "tests" / "e2e"))
 
-from command_timing import account_commands, client_commands, program_commands  # noqa: E402
+from command_timing import (account_commands, client_commands, inbox_commands,  # noqa: E402
+                            program_commands)
 
 # The function that times each group, what its sizes count, and their defaults.
 GROUPS = {
     "client": (client_commands.time_client_commands, "contacts", [10, 2000]),
     "account": (account_commands.time_account_commands, "contacts", [10, 5000]),
+    "inbox": (inbox_commands.time_inbox_commands, "contacts", [10, 5000]),
     "operator": (program_commands.time_operator_commands, "accounts", [1000, 500_000]),
     "harness": (program_commands.time_harness_commands, "clients", [800, 8000]),
     "up": (program_commands.time_local_network, "supernodes", [4, 64]),

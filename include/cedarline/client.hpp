@@ -160,6 +160,18 @@ class Client {
     return execute_command({.kind = CommandKind::unblock_user, .user = std::move(user)});
   }
   Reply list_contacts() { return execute_command({.kind = CommandKind::list_contacts}); }
+  Reply list_contact_requests() {
+    return execute_command({.kind = CommandKind::list_contact_requests});
+  }
+  /// add_contact accepts one.
+  Reply reject_contact_request(std::string user) {
+    return execute_command({.kind = CommandKind::reject_contact_request, .user = std::move(user)});
+  }
+  Reply list_missed_calls() { return execute_command({.kind = CommandKind::list_missed_calls}); }
+  Reply clear_missed_calls() { return execute_command({.kind = CommandKind::clear_missed_calls}); }
+  Reply set_call_policy(CallPolicy policy) {
+    return execute_command({.kind = CommandKind::set_call_policy, .call_policy = policy});
+  }
   Reply set_presence(Presence presence) {
     return execute_command({.kind = CommandKind::set_presence, .presence = presence});
   }

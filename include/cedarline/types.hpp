@@ -91,6 +91,9 @@ struct Error {
   std::optional<CallFailureCause> cause;
 };
 
+/// Whose calls a user accepts. A blocked user's never ring.
+enum class CallPolicy : std::uint8_t { anyone, contacts };
+
 enum class CommandKind : std::uint8_t {
   create_account,  ///< user, password; token, if the network requires one
   sign_in,         ///< user, password or token, initial_presence
@@ -104,13 +107,18 @@ enum class CommandKind : std::uint8_t {
   block_user,      ///< user
   unblock_user,    ///< user
   list_contacts,
-  set_presence,    ///< presence
-  call,            ///< user; call_id is drawn at random unless it is given
-  answer,          ///< call_id
-  reject,          ///< call_id
-  hang_up,         ///< call_id
-  reset_password,  ///< user, token, new_password
-  delete_account,  ///< password
+  set_presence,     ///< presence
+  call,             ///< user; call_id is drawn at random unless it is given
+  answer,           ///< call_id
+  reject,           ///< call_id
+  hang_up,          ///< call_id
+  reset_password,   ///< user, token, new_password
+  delete_account,   ///< password
+  set_call_policy,  ///< call_policy
+  list_missed_calls,
+  clear_missed_calls,
+  list_contact_requests,
+  reject_contact_request,  ///< user
 };
 
 /// CommandKind lists the fields that each command reads.
@@ -129,12 +137,40 @@ struct Command {
   std::optional<Presence> initial_presence;
   /// From `cedarline admin issue-token`, or a JSON Web Token of the operator's identity service.
   std::string token;
+  CallPolicy call_policy = CallPolicy::anyone;
+};
+
+enum class ContactState : std::uint8_t {
+  pending,  ///< The contact has not added this user, or has blocked it.
+  mutual,
 };
 
 struct Contact {
   std::string user;
   Presence presence = Presence::offline;
+  /// Any text that the user has chosen, here and elsewhere. Escape it before it is displayed.
+  std::string display_name;
+  ContactState state = ContactState::pending;
   bool operator==(const Contact&) const = default;
+};
+
+struct ContactRequest {
+  std::string user;
+  std::string display_name;
+  bool operator==(const ContactRequest&) const = default;
+};
+
+enum class MissedCallReason : std::uint8_t {
+  offline,  ///< The call did not ring.
+  busy,
+  no_answer,
+};
+
+struct MissedCall {
+  std::string user;
+  /// Of the dial.
+  std::chrono::time_point<std::chrono::system_clock, std::chrono::seconds> time;
+  MissedCallReason reason{};
 };
 
 struct CallQuality {
@@ -179,6 +215,12 @@ struct Reply {
   /// list_contacts: the directory is unreachable, so `contacts` is this device's latest copy and
   /// `blocked_users` is not set.
   bool is_cached = false;
+  /// list_contacts; not set if the cached copy lacks it.
+  std::optional<CallPolicy> call_policy;
+  std::vector<MissedCall> missed_calls;  ///< list_missed_calls, the latest first
+  std::vector<ContactRequest> requests;  ///< list_contact_requests, the latest first
+  /// add_contact: the contact is listed, but a limit has refused the request to that user.
+  bool is_request_limited = false;
 };
 
 enum class CallEndReason : std::uint8_t {
@@ -197,11 +239,13 @@ enum class EventKind : std::uint8_t {
   signed_in,         ///< user, epoch
   sign_in_refused,   ///< user, error
   superseded,        ///< epoch (of the session that ended)
-  ringing,           ///< call_id, user (the caller), epoch (of this session); only at the callee
+  ringing,           ///< At the callee: call_id, user, display_name, epoch (of this session)
   call_connected,    ///< call_id, user
   call_ended,        ///< call_id, reason
   presence_changed,  ///< user, presence
   role_changed,      ///< role
+  missed_call,       ///< user, missed_call
+  contact_request,   ///< user, display_name
 };
 
 /// EventKind lists the fields that each event sets.
@@ -215,6 +259,8 @@ struct Event {
   Role role = Role::client;
   CallEndReason reason{};
   Error error;
+  std::string display_name;
+  MissedCall missed_call;
 };
 
 /// Each returns the enumerator's name, as the JSON interface spells it.
@@ -225,5 +271,8 @@ std::string_view to_string(CommandKind value);
 std::string_view to_string(CallEndReason value);
 std::string_view to_string(CallFailureCause value);
 std::string_view to_string(EventKind value);
+std::string_view to_string(CallPolicy value);
+std::string_view to_string(ContactState value);
+std::string_view to_string(MissedCallReason value);
 
 }  // namespace cedarline

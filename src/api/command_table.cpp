@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "api/inbox_replies.hpp"
 #include "api/quoting.hpp"
 #include "api/replies.hpp"
 #include "base/check.hpp"
@@ -102,9 +103,13 @@ CommandDescription describe_command(CommandKind kind) {
                   [](const Reply& reply) {
                     return "Display name: " + quote_excerpt(reply.display_name);
                   }};
-    case CommandKind::add_contact:
-      return describe_list_change("add_contact",
-                                  "Add a contact; presence shows once both have added each other");
+    case CommandKind::add_contact: {
+      CommandDescription description = describe_list_change(
+          "add_contact", "Send or accept a contact request; presence shows once it is accepted");
+      description.describe_reply = describe_added_contact;
+      description.format_reply = format_added_contact;
+      return description;
+    }
     case CommandKind::remove_contact:
       return describe_list_change("remove_contact", "Remove a contact");
     case CommandKind::block_user:
@@ -124,6 +129,37 @@ CommandDescription describe_command(CommandKind kind) {
               .parameters = {&presence},
               .handler = Handler::presence,
               .prerequisite = Prerequisite::session};
+    case CommandKind::list_contact_requests:
+      return {.name = "list_contact_requests",
+              .summary = "List the open contact requests",
+              .handler = Handler::inbox,
+              .prerequisite = Prerequisite::directory,
+              .describe_reply = describe_requests,
+              .format_reply = format_requests};
+    case CommandKind::reject_contact_request:
+      return {.name = "reject_contact_request",
+              .summary = "Reject a user's contact request",
+              .parameters = {&user},
+              .handler = Handler::inbox,
+              .prerequisite = Prerequisite::directory};
+    case CommandKind::list_missed_calls:
+      return {.name = "list_missed_calls",
+              .summary = "List the missed calls",
+              .handler = Handler::inbox,
+              .prerequisite = Prerequisite::directory,
+              .describe_reply = describe_missed_calls,
+              .format_reply = format_missed_calls};
+    case CommandKind::clear_missed_calls:
+      return {.name = "clear_missed_calls",
+              .summary = "Erase the missed calls",
+              .handler = Handler::inbox,
+              .prerequisite = Prerequisite::directory};
+    case CommandKind::set_call_policy:
+      return {.name = "set_call_policy",
+              .summary = "Accept calls from anyone, or only from contacts",
+              .parameters = {&policy},
+              .handler = Handler::presence,
+              .prerequisite = Prerequisite::directory};
     case CommandKind::call:
       return {
           .name = "call",

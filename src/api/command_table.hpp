@@ -14,7 +14,7 @@ namespace cedarline::api {
 using Json = nlohmann::ordered_json;
 
 /// The component of the peer that runs a command.
-enum class Handler : std::uint8_t { status, session, presence, calls };
+enum class Handler : std::uint8_t { status, session, presence, inbox, calls };
 
 /// What a command waits for in the peer's CommandQueue. Each value includes those before it.
 enum class Prerequisite : std::uint8_t {

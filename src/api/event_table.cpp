@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
+#include "api/inbox_replies.hpp"
 #include "api/replies.hpp"
 
 namespace cedarline {
@@ -31,10 +32,14 @@ api::EventDescription api::get_description(EventKind kind) {
     case EventKind::ringing:
       return {"ringing",
               [](const Event& event) -> Json {
-                return {{"call_id", event.call_id}, {"user", event.user}, {"epoch", event.epoch}};
+                return {{"call_id", event.call_id},
+                        {"user", event.user},
+                        {"display_name", event.display_name},
+                        {"epoch", event.epoch}};
               },
               [](const Event& event) {
-                return fmt::format("{} is calling. Type answer or reject.", event.user);
+                return fmt::format("{} is calling. Type answer or reject.",
+                                   format_user(event.user, event.display_name));
               }};
     case EventKind::call_connected:
       return {"call_connected",
@@ -59,6 +64,22 @@ api::EventDescription api::get_description(EventKind kind) {
               },
               [](const Event& event) {
                 return fmt::format("{} is {}.", event.user, to_string(event.presence));
+              }};
+    case EventKind::missed_call:
+      return {"missed_call",
+              [](const Event& event) { return describe_missed_call(event.missed_call); },
+              [](const Event& event) {
+                return "Missed call: " + format_missed_call(event.missed_call);
+              }};
+    case EventKind::contact_request:
+      return {"contact_request",
+              [](const Event& event) -> Json {
+                return {{"user", event.user}, {"display_name", event.display_name}};
+              },
+              [](const Event& event) {
+                return fmt::format(
+                    "Contact request from {}. Type add_contact or reject_contact_request.",
+                    format_user(event.user, event.display_name));
               }};
     case EventKind::role_changed:
       return {"role_changed",

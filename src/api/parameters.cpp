@@ -39,6 +39,17 @@ Result<> set_presence(Command& command, const std::string& value) {
   return {};
 }
 
+Result<> set_policy(Command& command, const std::string& value) {
+  const auto choice =
+      parse_enum<CallPolicy>(absl::AsciiStrToLower(absl::StripAsciiWhitespace(value)));
+  if (!choice) {
+    return make_error(ErrorCode::invalid_argument,
+                      "policy must be anyone or contacts, not " + quote_excerpt(value));
+  }
+  command.call_policy = *choice;
+  return {};
+}
+
 Result<> set_call_id(Command& command, const std::string& value) {
   std::uint64_t id = 0;
   if (!absl::SimpleAtoi(value, &id)) {
@@ -60,6 +71,7 @@ const Parameter token{"token", secret, set_token};
 const Parameter display_name{"display_name", text, set_string<&Command::display_name>};
 const Parameter presence{"presence", word, set_presence<&Command::presence>};
 const Parameter initial_presence{"presence", word, set_presence<&Command::initial_presence>};
+const Parameter policy{"policy", word, set_policy};
 const Parameter call_id{"call_id", number, set_call_id};
 
 }  // namespace cedarline::api::parameter

@@ -43,6 +43,7 @@ extern const Parameter token;
 extern const Parameter display_name;
 extern const Parameter presence;
 extern const Parameter initial_presence;
+extern const Parameter policy;
 /// As a command's first parameter, the console lets it default to the latest call.
 extern const Parameter call_id;
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
+#include "api/inbox_replies.hpp"
 #include "base/ids.hpp"
 #include "base/time.hpp"
 
@@ -100,19 +101,33 @@ std::string format_status(const Reply& reply) {
 Json describe_contacts(const Reply& reply) {
   Json contacts = Json::array();
   for (const Contact& contact : reply.contacts) {
-    contacts.push_back({{"user", contact.user}, {"presence", to_string(contact.presence)}});
+    contacts.push_back({{"user", contact.user},
+                        {"presence", to_string(contact.presence)},
+                        {"display_name", contact.display_name},
+                        {"state", to_string(contact.state)}});
   }
+  Json fields{{"contacts", std::move(contacts)}};
   if (reply.is_cached) {
-    return {{"contacts", std::move(contacts)}, {"cached", true}};
+    fields["cached"] = true;
+  } else {
+    fields["blocked_users"] = reply.blocked_users;
   }
-  return {{"contacts", std::move(contacts)}, {"blocked_users", reply.blocked_users}};
+  if (reply.call_policy) {
+    fields["call_policy"] = to_string(*reply.call_policy);
+  }
+  return fields;
 }
 
 std::string format_contacts(const Reply& reply) {
   std::string text = fmt::format("Contacts: {}{}", reply.contacts.size(),
                                  reply.is_cached ? " (cached: the directory is unreachable)" : "");
   for (const Contact& contact : reply.contacts) {
-    text += fmt::format("\n  {:<8} {}", to_string(contact.presence), contact.user);
+    text += fmt::format("\n  {:<8} {}{}", to_string(contact.presence),
+                        format_user(contact.user, contact.display_name),
+                        contact.state == ContactState::pending ? " (pending)" : "");
+  }
+  if (reply.call_policy == CallPolicy::contacts) {
+    text += "\nOnly contacts can call.";
   }
   return reply.blocked_users.empty() ? text
                                      : text + "\nBlocked: " + format_list(reply.blocked_users);

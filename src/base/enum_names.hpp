@@ -74,4 +74,16 @@ template <>
 inline constexpr auto enum_names<CallFailureCause> = std::to_array<std::string_view>(
     {"callee_offline", "directory_unavailable", "no_supernode", "no_media_path", "timeout"});
 
+template <>
+inline constexpr auto enum_names<CallPolicy> =
+    std::to_array<std::string_view>({"anyone", "contacts"});
+
+template <>
+inline constexpr auto enum_names<ContactState> =
+    std::to_array<std::string_view>({"pending", "mutual"});
+
+template <>
+inline constexpr auto enum_names<MissedCallReason> =
+    std::to_array<std::string_view>({"offline", "busy", "no_answer"});
+
 }  // namespace cedarline

@@ -30,7 +30,7 @@ enum class Change : std::uint8_t {
   network_changed,      ///< PeerConfig::network has been replaced by a newer configuration.
   ticket_renewed,       ///< The session has a new certificate, and the same claims.
   route_changed,        ///< The machine's routes, or the IP of a replica's host name, have changed.
-  user_blocked,         ///< The directory has added a user to the block list.
+  user_blocked,         ///< The directory now refuses the calls of further users.
   session_replacing,    ///< This device replaces its own session. signed_out follows.
   session_confirmed,    ///< A restored session has its first Confirmation, and reports `signed_in`.
   session_resumed,      ///< The directory has granted a restored session, which continues.
@@ -65,6 +65,18 @@ struct NoticeRoute {
   bool operator==(const NoticeRoute&) const = default;
 };
 
+/// A dial that its callee has neither answered nor declined, as one of its ends saw it.
+struct MissedDial {
+  UserId other_user{};
+  bool is_incoming = false;
+  /// Equal at both ends. A call_id is the application's choice, and may repeat.
+  std::uint64_t dial_id = 0;
+  MissedCallReason reason{};
+  TimePoint time;
+
+  bool operator==(const MissedDial&) const = default;
+};
+
 /// How long past a command's deadline its reply may wait for the disk.
 inline constexpr Duration storage_grace = (reply_deadline - command_timeout) / 2;
 
@@ -97,6 +109,12 @@ class Listener {
   /// A call that this peer dialled `duration` ago has rung, or has ended without ringing.
   virtual void handle_call_outcome(TimePoint /*now*/, CallOutcome /*outcome*/,
                                    Duration /*duration*/) {}
+
+  virtual void handle_missed_dial(TimePoint /*now*/, const MissedDial& /*dial*/) {}
+  /// From `read_time` on, this user's inbox at the directory may have unread entries.
+  virtual void handle_inbox_changed(TimePoint /*read_time*/) {}
+  /// This peer may have added an entry to the inbox of `user`.
+  virtual void handle_inbox_written(TimePoint /*now*/, UserId /*user*/) {}
 
   /// A supernode or the directory claims this ContactAccess::epoch_floor. A supernode's may be old.
   virtual void handle_epoch_floor_claimed(TimePoint /*now*/, std::uint32_t /*epoch_floor*/,

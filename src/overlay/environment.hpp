@@ -30,9 +30,11 @@ enum class StateKey : std::uint8_t {
   network,
   witness,        ///< The witness key, and the changes since witness_table.
   witness_table,  ///< Some megabytes.
-  rosters
+  rosters,
+  missed_calls,  ///< The reports that the directory has not acknowledged.
+  display_names
 };
-inline constexpr std::size_t state_key_count = to_underlying(StateKey::rosters) + 1;
+inline constexpr std::size_t state_key_count = to_underlying(StateKey::display_names) + 1;
 
 /// An immutable value that can be encoded as a record.
 class EncodableRecord {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -81,6 +82,8 @@ struct SessionInfo {
   Confirmation confirmation = Confirmation::directory;
   /// ContactAccess::epoch_floor at the grant.
   std::uint32_t epoch_floor = 0;
+  /// At the grant.
+  bool has_unread_inbox = false;
 };
 
 struct RoleReport {
@@ -161,13 +164,21 @@ struct ListChangeResult {
   ContactAccess access;
   /// As in ContactList.
   std::uint32_t log_position = 0;
+  bool is_request_limited = false;
 };
+
+using DisplayNames = std::map<UserId, std::string>;
+/// After an error, `names` has those that have arrived.
+using DisplayNameCallback =
+    std::function<void(TimePoint now, const DisplayNames& names, const Result<>& result)>;
 
 struct RingPermit {
   /// permit_lifetime after the request was first sent. It may already have passed.
   TimePoint expiry;
   /// The directory's log time when it granted the permit.
   Duration log_time{};
+  /// The caller's, if it was asked for.
+  std::string display_name;
 };
 
 /// The directory, as the signed-in session sees it. Requests are retransmitted and fail over
@@ -200,6 +211,11 @@ class DirectoryService {
   /// broadcast too.
   virtual void request_permit(TimePoint now, const link::SessionId& caller,
                               Callback<RingPermit> callback) = 0;
+  /// The same, and asks for the caller's display name.
+  virtual void request_first_permit(TimePoint now, const link::SessionId& caller,
+                                    Callback<RingPermit> callback) {
+    request_permit(now, caller, std::move(callback));
+  }
   /// The same, but asks every replica at once, because a user waits for it.
   virtual void request_urgent_permit(TimePoint now, const link::SessionId& caller,
                                      Callback<RingPermit> callback) {
@@ -229,6 +245,12 @@ class DirectoryService {
   /// unblock, and is otherwise the current one.
   virtual void fetch_contact_access(TimePoint now, UserId contact, std::uint32_t key_version,
                                     Callback<ContactAccess> callback) = 0;
+
+  /// `users` is not empty. One who has no account, or has blocked this user, has an empty name.
+  virtual void fetch_display_names(TimePoint now, const std::vector<UserId>& /*users*/,
+                                   TimePoint /*deadline*/, const DisplayNameCallback& callback) {
+    callback(now, {}, {});
+  }
 
   /// Stores `presence` with the account, and repeats the request until it succeeds or the session
   /// ends.
@@ -301,7 +323,10 @@ class ContactService {
   /// Returns true only if the current lists show that `user` is no contact, or is blocked.
   virtual bool is_known_stranger(UserId /*user*/) const { return false; }
 
+  /// The call policy `contacts` blocks every other user, such as UserId{}.
   virtual StoredBlock find_stored_block(UserId user) const = 0;
+  /// Reads the state directory. Returns "" unless list_contacts has shown the name.
+  virtual std::string load_display_name(UserId /*contact*/) const { return {}; }
 
   virtual KeyQuery build_key_query(UserId contact) const = 0;
   /// Returns a key of this user if `watcher` is the latest known session of a contact that is not

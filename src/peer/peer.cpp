@@ -10,6 +10,7 @@
 #include "peer/call/call_manager.hpp"
 #include "peer/command_queue.hpp"
 #include "peer/forwarding_observer.hpp"
+#include "peer/inbox/inbox_client.hpp"
 #include "peer/network/network_updater.hpp"
 #include "peer/presence/presence_client.hpp"
 #include "peer/session/session.hpp"
@@ -66,6 +67,7 @@ struct Peer::Components final : overlay::Listener,
         calls(context, session, attachments, presence, presence, witnesses),
         takeovers(context, session, attachments, presence,
                   [this](UserId user) { return supernode->find_client(user); }),
+        inbox(context, session),
         telemetry(context, session, *this),
         commands(context, session, *this) {
     if (own_config) {
@@ -93,6 +95,7 @@ struct Peer::Components final : overlay::Listener,
     if (supernode) {
       visitor(*supernode);
     }
+    visitor(inbox);
     visitor(telemetry);
   }
 
@@ -103,6 +106,7 @@ struct Peer::Components final : overlay::Listener,
     if (open_deletion && open_deletion->id == id) {
       if (!reply.error) {
         presence.erase_chosen_presence(open_deletion->start_time);
+        inbox.erase_reports();
       }
       open_deletion.reset();
     }
@@ -133,6 +137,14 @@ struct Peer::Components final : overlay::Listener,
 
   void handle_call_outcome(TimePoint now, CallOutcome outcome, Duration duration) override {
     telemetry.handle_call_outcome(now, outcome, duration);
+  }
+
+  void handle_missed_dial(TimePoint now, const overlay::MissedDial& dial) override {
+    inbox.handle_missed_dial(now, dial);
+  }
+  void handle_inbox_changed(TimePoint read_time) override { inbox.handle_inbox_changed(read_time); }
+  void handle_inbox_written(TimePoint now, UserId user) override {
+    calls.handle_inbox_written(now, user);
   }
 
   bool is_callable() const override {
@@ -217,6 +229,7 @@ struct Peer::Components final : overlay::Listener,
   std::unique_ptr<NetworkUpdater> network_updater;
   /// Null when the owner refuses the role.
   std::unique_ptr<supernode::Supernode> supernode;
+  InboxClient inbox;
   TelemetryReporter telemetry;
   CommandQueue commands;
   struct OpenDeletion {
@@ -257,6 +270,9 @@ void Peer::Components::start_command(TimePoint now, CommandId id, Command comman
       break;
     case api::Handler::presence:
       presence.handle_command(now, id, command);
+      break;
+    case api::Handler::inbox:
+      inbox.handle_command(now, id, command);
       break;
     case api::Handler::calls:
       calls.handle_command(now, id, command);

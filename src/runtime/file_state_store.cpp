@@ -15,7 +15,7 @@ using overlay::StateKey;
 
 constexpr auto file_names = std::to_array<std::string_view>(
     {"session", "contacts", "presence", "supernode-cache", "uptime-history", "installation",
-     "network", "witness", "witness-table", "rosters"});
+     "network", "witness", "witness-table", "rosters", "missed-calls", "display-names"});
 static_assert(file_names.size() == overlay::state_key_count);
 
 /// A file is the record, which starts with its own format version, and then the record's digest.
@@ -37,9 +37,10 @@ bool is_essential(StateKey key) { return key == StateKey::session || key == Stat
 
 /// The essential records come first, so that a stream of other writes does not delay them.
 constexpr std::array<StateKey, overlay::state_key_count> write_order{
-    StateKey::session,         StateKey::presence,       StateKey::witness,      StateKey::contacts,
-    StateKey::supernode_cache, StateKey::uptime_history, StateKey::installation, StateKey::network,
-    StateKey::rosters,         StateKey::witness_table};
+    StateKey::session,        StateKey::presence,      StateKey::witness,
+    StateKey::contacts,       StateKey::missed_calls,  StateKey::supernode_cache,
+    StateKey::uptime_history, StateKey::installation,  StateKey::network,
+    StateKey::rosters,        StateKey::display_names, StateKey::witness_table};
 
 /// Runs `operation` without `lock`, and returns whether it succeeded.
 bool try_unlocked(std::unique_lock<std::mutex>& lock, const auto& operation) {

@@ -13,7 +13,8 @@ def test_contacts_hold_a_call_and_only_the_newest_session_rings(network: Network
     bob.wait_for_event("presence_changed", PRESENCE_DEADLINE, user="ann", presence="online")
     bob.run_command("set_presence", presence="away")
     ann.wait_for_event("presence_changed", PRESENCE_DEADLINE, user="bob", presence="away")
-    assert ann.run_command("list_contacts")["contacts"] == [{"user": "bob", "presence": "away"}]
+    assert ann.run_command("list_contacts")["contacts"] == [
+        {"user": "bob", "presence": "away", "display_name": "", "state": "mutual"}]
 
     call_id = connect_call(ann, bob)
     wait_for_audio(ann)

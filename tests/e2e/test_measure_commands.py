@@ -10,6 +10,7 @@ from driver import REPOSITORY
 @pytest.mark.parametrize("arguments, expected_row", [
     ("client --contacts 60", "| `sign_out` |"),
     ("account --contacts 60", "| `admin delete-account` |"),
+    ("inbox --contacts 3", "| `set_call_policy` |"),
     ("operator --accounts 100", "| `restore` |"),
 ])
 def test_every_command_succeeds(arguments: str, expected_row: str) -> None:

@@ -61,7 +61,7 @@ def test_contact_is_unknown_while_no_supernode_answers(network: Network, tmp_pat
         deadline = read_clock() + PRESENCE_DEADLINE
         ann.wait_for_event("presence_changed", PRESENCE_DEADLINE, user="bob", presence=presence)
         assert ann.run_command("list_contacts")["contacts"] == [
-            {"user": "bob", "presence": presence}]
+            {"user": "bob", "presence": presence, "display_name": "", "state": "mutual"}]
         library.wait_for_message({"presence": presence, "is_settable": presence != "unknown"},
                                  deadline - read_clock())
         terminal.wait_for_text(f"bob is {presence}.")

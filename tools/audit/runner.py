@@ -15,6 +15,7 @@ from audit.account_changes import AccountChanges
 from audit.checker import check_record
 from audit.deployment import Deployment
 from audit.faults import RECOVERY_TIMEOUT, FaultInjector
+from audit.inbox_changes import InboxChanges
 from audit.network_faults import NetworkFaults
 from audit.process_faults import ProcessFaults
 from audit.record import Process, Record
@@ -47,7 +48,7 @@ def check_assertions(verdict: Verdict, rule: str) -> Iterator[None]:
         verdict.check_rule(rule, True)
 
 
-def run_under_load(workloads: list[Device | Trials | AccountChanges],
+def run_under_load(workloads: list[Device | Trials | AccountChanges | InboxChanges],
                    run_faults: Callable[[], None], verdict: Verdict) -> None:
     stop_event = threading.Event()
     with ThreadPoolExecutor(len(workloads)) as executor:
@@ -187,6 +188,8 @@ class Audit:
         connect_call(*call_ends)
         account_changes = self._deployment.enter_context(
             AccountChanges(self._directory / "operator", self._deployment))
+        inbox_changes = self._deployment.enter_context(
+            InboxChanges(self._directory / "inboxes", self._deployment))
         process_faults = ProcessFaults(injector)
         network_faults = NetworkFaults(injector, [device.host for device in devices]
                                        + [host for trial in trials for host in trial.hosts])
@@ -197,10 +200,12 @@ class Audit:
             injector.run_faults(minor_faults, major_faults, (1 - MINOR_FAULT_SHARE) * duration)
             injector.run_faults(minor_faults, [], MINOR_FAULT_SHARE * duration)
 
-        run_under_load([*devices, *trials, account_changes], run_faults, self.verdict)
+        run_under_load([*devices, *trials, account_changes, inbox_changes], run_faults,
+                       self.verdict)
         if self._is_network_usable():
             with check_assertions(self.verdict, "recovery.operator_is_served"):
                 account_changes.check_changes(self.verdict)
+                inbox_changes.check_changes(self.verdict)
         if self._is_network_usable():
             check_convergence(devices, self.verdict)
         if self._is_network_usable():

@@ -61,7 +61,8 @@ class TextInterface(Interface):
         self._write_lines(lines)
         for _ in requests:
             reply = self._read_matching_line(
-                "OK|Error:|Account created|Dropped:|Display name:|Contacts:|Ringing")
+                "OK|Error:|Account created|Dropped:|Display name:|Contacts:|Ringing"
+                "|Missed calls:|Contact requests:")
             assert not reply.startswith("Error:"), reply
             if reply.startswith("Contacts:"):
                 self.contact_count = int(reply.split()[1])

@@ -3,6 +3,7 @@
 #include "harness/checker/clock_agreement.hpp"
 #include "harness/checker/metrics/audio_quality.hpp"
 #include "harness/checker/metrics/call_setup.hpp"
+#include "harness/checker/metrics/missed_call_lag.hpp"
 #include "harness/checker/metrics/network_traffic.hpp"
 #include "harness/checker/metrics/recovery_time.hpp"
 #include "harness/checker/metrics/takeover_wait.hpp"
@@ -42,8 +43,8 @@ struct Checker::Analyzers {
         std::tie(durability, sign_in_deadline, single_session, takeover_deadline, no_stale_ring,
                  call_continuity, storm_recovery, presence_lag, call_occupancy, call_setup,
                  audio_quality, time_to_callable, orphan_recovery, supernode_pool, directory_load,
-                 recovery_time, takeover_wait, witness_activity, network_traffic, client_counts,
-                 clock_agreement, verdict_rules));
+                 recovery_time, takeover_wait, missed_call_lag, witness_activity, network_traffic,
+                 client_counts, clock_agreement, verdict_rules));
   }
 
   void advance_time(Duration time) {
@@ -110,6 +111,7 @@ struct Checker::Analyzers {
   DirectoryLoad directory_load{state};
   RecoveryTime recovery_time{state, supernode_pool, directory_load};
   TakeoverWait takeover_wait{state};
+  MissedCallLag missed_call_lag{state};
   WitnessActivity witness_activity{state};
   NetworkTraffic network_traffic{state};
   ClientCounts client_counts{state};

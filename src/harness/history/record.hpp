@@ -305,6 +305,12 @@ struct PresenceSeen {
   Presence presence = Presence::offline;
 };
 
+/// `missed_call`, of the caller `user`.
+struct MissedCallSeen {
+  UserIndex user = 0;
+  MissedCallReason reason{};
+};
+
 /// A process starts as Role::client.
 struct RoleChanged {
   Role role{};
@@ -385,7 +391,7 @@ struct Record {
       record::MediaPathChanged, record::OverloadExit, record::VerificationsReused,
       record::StartProbeOpened, record::LinkDescribed, record::AudioImpaired,
       record::WitnessSampled, record::WitnessRolledBack, record::ActionsDelayed,
-      record::MachineFrozen>;
+      record::MachineFrozen, record::MissedCallSeen>;
 
   /// The harness's true time (not a peer's drifting clock) since an origin that all processes and
   /// hosts of the run share. It may be negative. Histories keep whole microseconds.

@@ -217,6 +217,11 @@ inline constexpr auto schema<PresenceSeen> =
            Field("presence", &PresenceSeen::presence));
 
 template <>
+inline constexpr auto schema<MissedCallSeen> =
+    Schema("missed_call_seen", Field("user", &MissedCallSeen::user),
+           Field("reason", &MissedCallSeen::reason));
+
+template <>
 inline constexpr auto schema<RoleChanged> =
     Schema("role_changed", Field("role", &RoleChanged::role));
 

@@ -47,6 +47,8 @@ inline constexpr auto metric_catalog = std::to_array<MetricDefinition>({
     {"takeover_wait_p99", MetricUnit::seconds},
     {"takeover_wait_max", MetricUnit::seconds},
     {"takeover_delayed_rate", MetricUnit::share},
+    {"missed_call_lag_p99", MetricUnit::seconds},
+    {"missed_call_lag_max", MetricUnit::seconds},
     {"directory_attempts_per_second_max", MetricUnit::number},
     {"directory_datagrams_per_second", MetricUnit::number},
     {"supernode_control_kbps_mean", MetricUnit::number},

@@ -93,6 +93,7 @@ void Agent::mark_active() {
 
 void Agent::handle_timeout() {
   account_.handle_timeout();
+  inbox_.handle_timeout();
   calls_.handle_timeout();
   probe_target_.handle_timeout();
   if (presence_watcher_) {
@@ -107,7 +108,8 @@ void Agent::handle_timeout() {
 }
 
 TimePoint Agent::poll_timeout() const {
-  return std::min({account_.poll_timeout(), calls_.poll_timeout(), probe_target_.poll_timeout(),
+  return std::min({account_.poll_timeout(), inbox_.poll_timeout(), calls_.poll_timeout(),
+                   probe_target_.poll_timeout(),
                    presence_watcher_ ? presence_watcher_->poll_timeout() : no_deadline,
                    traffic_meter_ ? traffic_meter_->poll_timeout() : no_deadline});
 }
@@ -121,7 +123,7 @@ void Agent::handle_reply(CommandId id, const Reply& reply) {
   if (CallAgent::is_call_command(id)) {
     mark_active();
     calls_.handle_reply(id, reply);
-  } else {
+  } else if (id != InboxAgent::command_id) {
     account_.handle_reply(id, reply);
   }
 }
@@ -162,6 +164,10 @@ void Agent::handle_event(const Event& event) {
       if (presence_watcher_) {
         presence_watcher_->handle_presence_change(event);
       }
+      break;
+    case EventKind::missed_call:
+    case EventKind::contact_request:
+      inbox_.handle_event(event);
       break;
     case EventKind::role_changed:
       handle_role(event.role);

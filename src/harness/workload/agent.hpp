@@ -5,6 +5,7 @@
 
 #include "harness/workload/account_agent.hpp"
 #include "harness/workload/call_agent.hpp"
+#include "harness/workload/inbox_agent.hpp"
 #include "harness/workload/presence_watcher.hpp"
 #include "harness/workload/probe_target.hpp"
 #include "harness/workload/traffic_meter.hpp"
@@ -52,6 +53,7 @@ class Agent final : public overlay::Observer {
   Device& device_;
   CallAgent calls_;
   AccountAgent account_;
+  InboxAgent inbox_{device_};
   ProbeTarget probe_target_;
   std::unique_ptr<PresenceWatcher> presence_watcher_;
   std::unique_ptr<TrafficMeter> traffic_meter_;

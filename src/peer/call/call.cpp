@@ -167,6 +167,20 @@ void Call::finish_call(TimePoint now, EndCause cause, CallEndReason reason) {
   } else {
     context.peer.emit_event(now, {.kind = EventKind::call_ended, .call_id = id_, .reason = reason});
   }
+  if (last_stage == Stage::ringing && reason != CallEndReason::rejected) {
+    handle_unanswered_ring(now, cause, reason);
+  }
+}
+
+void Call::report_missed_dial(TimePoint now, const crypto::PublicKey& dial_key,
+                              MissedCallReason reason) const {
+  // A call that a change of the session has ended may be another user's.
+  const overlay::SessionInfo* session = context.directory.get_session();
+  if (session != nullptr && session->ticket.claims.epoch == local_epoch) {
+    context.peer.broadcast.handle_missed_dial(
+        now, {remote_session.user, is_incoming(), wire::Reader(dial_key).read<std::uint64_t>(),
+              reason, creation_time});
+  }
 }
 
 bool Call::is_settled() const {

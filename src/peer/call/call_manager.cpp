@@ -41,6 +41,7 @@ void CallManager::update_calls(TimePoint now) {
     call->update_call(schedule);
   }
   key_exchange_.update_requests(schedule);
+  inbox_notifier_.update_notices(schedule);
   context_.update_time = std::min(context_.update_time, schedule.get_next_deadline());
   erase_ended_calls(now);
   const Call* active = context_.active_call;
@@ -169,7 +170,8 @@ void CallManager::handle_media_datagram(TimePoint now, const Endpoint& source, B
   parsed->forwarder = forwarder;
   if (std::ranges::any_of(
           calls_, [&](const auto& call) { return call->handle_datagram(now, source, *parsed); }) ||
-      key_exchange_.handle_datagram(now, source, *parsed)) {
+      key_exchange_.handle_datagram(now, source, *parsed) ||
+      inbox_notifier_.handle_datagram(source, *parsed)) {
     update_calls(now);
   } else {
     ++context_.peer.drops.unauthenticated;
@@ -201,6 +203,8 @@ void CallManager::handle_message(TimePoint now, const link::Message& message) {
     if (admit_invite(now, route.supernode.address)) {
       key_exchange_.handle_request(now, payload, route);
     }
+  } else if (payload.front() == to_underlying(call::SignalType::inbox_notice)) {
+    inbox_notifier_.handle_notice(now, payload);
   } else if (std::ranges::none_of(calls_, [&](const auto& call) {
                return call->handle_routed_packet(now, payload, route);
              })) {
@@ -269,6 +273,7 @@ IncomingCall* CallManager::accept_invite(TimePoint now, ByteView payload,
       !context_.contacts.may_be_blocked(caller.user)) {
     context_.send_reply(now, route,
                         context_.sign_invite_reply(invite->ephemeral_key, {.is_busy = true}));
+    expect_missed_call(context_, now);
   } else if (incoming == nullptr && admit_incoming_call(now, route.supernode.address)) {
     context_.update_attachment_rtt(now);
     auto call = std::make_unique<IncomingCall>(context_, now, *invite, is_new, route);

@@ -9,6 +9,7 @@
 #include "base/rate_limiter.hpp"
 #include "peer/call/call_context.hpp"
 #include "peer/call/caller_screen.hpp"
+#include "peer/call/inbox_notifier.hpp"
 #include "peer/call/invite_filter.hpp"
 #include "peer/call/presence_key_exchange.hpp"
 #include "peer/call/ring_outcomes.hpp"
@@ -45,6 +46,9 @@ class CallManager final : public overlay::Component, private link::Handler {
   void handle_presence_key_missing(TimePoint now, UserId contact) override {
     key_exchange_.request_key(now, contact);
   }
+  void handle_inbox_written(TimePoint now, UserId user) override {
+    inbox_notifier_.add_notice(now, user);
+  }
   void handle_notice_route_changed(TimePoint /*now*/, const overlay::NoticeRoute& route) override {
     context_.is_directory_silent = route.state == overlay::NoticeRoute::State::directory_silent;
   }
@@ -73,6 +77,7 @@ class CallManager final : public overlay::Component, private link::Handler {
   link::Port port_;
   CallContext context_;
   PresenceKeyExchange key_exchange_{context_};
+  InboxNotifier inbox_notifier_{context_};
   CallerScreen caller_screen_{context_};
   /// Besides the active call: incoming calls in setup, and ended calls that are closing.
   std::vector<std::unique_ptr<Call>> calls_;

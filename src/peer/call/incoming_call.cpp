@@ -1,5 +1,6 @@
 #include "peer/call/incoming_call.hpp"
 
+#include "peer/call/inbox_notifier.hpp"
 #include "peer/call/outgoing_call.hpp"
 
 namespace cedarline::peer {
@@ -27,7 +28,7 @@ IncomingCall::IncomingCall(CallContext& context, TimePoint now, const call::Invi
                            bool is_new, const ReturnRoute& route)
     : Call(context, now, invite.call_id, invite.caller_name,
            {invite.ticket.claims.user, invite.ticket.claims.epoch}),
-      permits_(context, remote_session),
+      permits_(context, remote_session, invite.ticket.certificate.claims.is_name_reused),
       router_(route.supernode.address),
       caller_key_(invite.ephemeral_key),
       is_new_(is_new),
@@ -250,9 +251,17 @@ bool IncomingCall::is_ring_due(Schedule& schedule) const {
 }
 
 // The caller may not have the first reply yet, and would need another round trip to learn the end.
-void IncomingCall::handle_setup_failure(TimePoint /*now*/, EndCause cause) {
+void IncomingCall::handle_setup_failure(TimePoint now, EndCause cause) {
   if (cause == call::EndState::BUSY) {
+    expect_missed_call(context, now);
     reply_ = context.sign_invite_reply(caller_key_, {.is_busy = true});
+  }
+}
+
+void IncomingCall::handle_unanswered_ring(TimePoint now, EndCause /*cause*/,
+                                          CallEndReason /*reason*/) {
+  if (ring_end_cause_ != call::EndState::HUNG_UP) {
+    report_missed_dial(now, caller_key_, MissedCallReason::no_answer);
   }
 }
 
@@ -262,7 +271,8 @@ void IncomingCall::announce_ring(TimePoint now) {
   context.peer.emit_event(now, {.kind = EventKind::ringing,
                                 .user = remote_name,
                                 .epoch = *local_epoch,
-                                .call_id = get_id()});
+                                .call_id = get_id(),
+                                .display_name = permits_.get_display_name()});
 }
 
 bool is_busy_for(const CallContext& context, const link::SessionId& caller) {

@@ -53,6 +53,7 @@ class IncomingCall final : public Call {
  private:
   void update_stage(Schedule& schedule) override;
   void handle_setup_failure(TimePoint now, EndCause cause) override;
+  void handle_unanswered_ring(TimePoint now, EndCause cause, CallEndReason reason) override;
   bool has_open_answer() const override { return answer_command_.has_value(); }
   bool is_answer_confirmed(Schedule& schedule) const;
   void update_setup(Schedule& schedule);

@@ -196,12 +196,24 @@ void OutgoingCall::merge_into(TimePoint now, CallId id) {
 void OutgoingCall::handle_setup_failure(TimePoint now, EndCause cause) {
   if (const auto outcome = classify_failure(now, cause)) {
     report_outcome(now, *outcome);
+    if (*outcome != CallOutcome::rang) {
+      report_missed_dial(
+          now, ephemeral_keys_.public_key,
+          *outcome == CallOutcome::busy ? MissedCallReason::busy : MissedCallReason::offline);
+    }
   }
   if (merged_id_) {
     context.peer.observer.handle_reply(command_id_, {.call_id = *merged_id_});
   } else {
     context.peer.observer.handle_reply(command_id_,
                                        {.error = describe_failure(cause), .call_id = get_id()});
+  }
+}
+
+// Only the callee knows whether its hang-up was the user's decision or a shutdown.
+void OutgoingCall::handle_unanswered_ring(TimePoint now, EndCause cause, CallEndReason reason) {
+  if (reason != CallEndReason::remote_hung_up || cause != call::EndState::HUNG_UP) {
+    report_missed_dial(now, ephemeral_keys_.public_key, MissedCallReason::no_answer);
   }
 }
 

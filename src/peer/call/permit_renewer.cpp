@@ -23,6 +23,13 @@ TimePoint PermitRenewer::get_expiry(const Source& source) const {
   return source.expiry - std::max(step, Duration{});
 }
 
+std::string PermitRenewer::get_display_name() const {
+  if (display_name_ || is_name_reused_) {
+    return display_name_.value_or("");
+  }
+  return context_.contacts.load_display_name(caller_.user);
+}
+
 TimePoint PermitRenewer::get_ring_start_limit() const {
   return has_permit() ? get_expiry() - retry_interval : never;
 }
@@ -83,7 +90,9 @@ void PermitRenewer::ask_directory(Schedule& schedule, Duration dial_age) {
   auto callback = callbacks_.wrap_callback(std::bind_front(
       &PermitRenewer::handle_directory_result, this, start_request(now, dial_age, directory_)));
   schedule.add_deadline(now + get_directory_interval(now));
-  if (is_fresh && is_urgent_ && has_permit()) {
+  if (!has_permit()) {
+    context_.directory.request_first_permit(now, caller_, std::move(callback));
+  } else if (is_fresh && is_urgent_) {
     context_.directory.request_urgent_permit(now, caller_, std::move(callback));
   } else {
     context_.directory.request_permit(now, caller_, std::move(callback));
@@ -98,7 +107,8 @@ void PermitRenewer::ask_witnesses(Schedule& schedule, Duration dial_age) {
     return;
   }
   const overlay::StoredBlock block = context_.contacts.find_stored_block(caller_.user);
-  if (block.state != overlay::StoredBlock::State::absent) {
+  if (block.state != overlay::StoredBlock::State::absent ||
+      (is_name_reused_ && context_.contacts.find_stored_block(UserId{}).state != block.state)) {
     return;
   }
   witness_retry_time_ = no_deadline;
@@ -124,6 +134,9 @@ bool PermitRenewer::add_permit(const Request& request, TimePoint expiry, Source&
 void PermitRenewer::handle_directory_result(const Request& request, TimePoint now,
                                             const Result<overlay::RingPermit>& permit) {
   if (permit) {
+    if (!permit->display_name.empty() || !has_permit()) {
+      display_name_ = permit->display_name;
+    }
     if (add_permit(request, permit->expiry, directory_)) {
       rtt_.add_sample(now - request.time);
       log_time_ = permit->log_time;

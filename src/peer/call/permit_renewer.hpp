@@ -12,8 +12,8 @@ namespace cedarline::peer {
 /// permit needs the stored block list.
 class PermitRenewer {
  public:
-  PermitRenewer(CallContext& context, const link::SessionId& caller)
-      : context_(context), callbacks_(context), caller_(caller) {}
+  PermitRenewer(CallContext& context, const link::SessionId& caller, bool is_name_reused)
+      : context_(context), callbacks_(context), caller_(caller), is_name_reused_(is_name_reused) {}
 
   /// Sends the first request at once, and the later ones when they are due. `dial_age` is from
   /// the DialClock.
@@ -41,6 +41,8 @@ class PermitRenewer {
   std::optional<Duration> get_log_time(TimePoint now) const {
     return now < get_expiry(directory_) ? std::optional(log_time_) : std::nullopt;
   }
+  /// Returns the caller's name as the directory has stated it, now or else to list_contacts.
+  std::string get_display_name() const;
   std::optional<EndCause> get_refusal() const { return refusal_; }
 
  private:
@@ -80,6 +82,10 @@ class PermitRenewer {
   CallContext& context_;
   CallbackScope callbacks_;
   link::SessionId caller_;
+  /// The device's lists may then name an earlier account instead of the caller.
+  bool is_name_reused_;
+  /// From the directory's first permit.
+  std::optional<std::string> display_name_;
   Source directory_;
   Source witnesses_;
   /// From a request to the directory's permit, which includes the commit.

@@ -9,6 +9,7 @@
 #include "base/lazy.hpp"
 #include "peer/presence/contact_table.hpp"
 #include "peer/presence/unknown_contacts.hpp"
+#include "protocol/directory/inbox.hpp"
 #include "protocol/presence/record_pool.hpp"
 #include "protocol/presence/update.hpp"
 
@@ -79,6 +80,10 @@ class ContactBook {
   /// Requires has_block_list.
   bool is_blocked(UserId user) const {
     return std::ranges::binary_search(*get_contacts().get_blocked_users(), user);
+  }
+  /// Returns whether the block list is held, and the call policy is `contacts`.
+  bool blocks_strangers() const {
+    return has_block_list() && is_blocked(directory::get_strangers_id());
   }
   bool has_unconfirmed_changes() const { return !get_contacts().get_unconfirmed_changes().empty(); }
   bool has_unconfirmed_change(CommandKind kind, UserId user) const {

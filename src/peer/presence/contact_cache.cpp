@@ -15,9 +15,10 @@ void ContactCache::schedule_store(TimePoint now) {
   store_time_ = std::min(store_time_, now + store_delay);
 }
 
-void ContactCache::reply_once_stored(TimePoint now, CommandId id, TimePoint command_deadline) {
+void ContactCache::reply_once_stored(TimePoint now, Acknowledgement acknowledgement,
+                                     TimePoint command_deadline) {
   WaitingCommands& waiting = waiting_.get_mutable();
-  waiting.ids.push_back(id);
+  waiting.acknowledgements.push_back(acknowledgement);
   waiting.deadline = std::min(waiting.deadline, command_deadline + overlay::storage_grace);
   schedule_immediate_store(now);
 }
@@ -78,7 +79,7 @@ void ContactCache::flush_changes(TimePoint now) {
       now, overlay::StateKey::contacts, build_stored_table(), commands.deadline,
       [this, commands](TimePoint time, const Result<>& result) {
         if (result) {
-          send_replies(commands.ids);
+          send_replies(commands.acknowledgements);
         } else {
           store_time_ = std::min(store_time_, time + failed_store_delay);
           handle_failure(time, commands);
@@ -90,16 +91,16 @@ void ContactCache::flush_changes(TimePoint now) {
 }
 
 void ContactCache::handle_failure(TimePoint now, const WaitingCommands& commands) {
-  if (!commands.ids.empty()) {
+  if (!commands.acknowledgements.empty()) {
     context_.state_store.commit_record(
         now, overlay::StateKey::contacts, {}, commands.deadline,
-        [this, ids = commands.ids](TimePoint, const Result<>&) { send_replies(ids); });
+        [this, commands](TimePoint, const Result<>&) { send_replies(commands.acknowledgements); });
   }
 }
 
-void ContactCache::send_replies(const std::vector<CommandId>& ids) {
-  for (const CommandId id : ids) {
-    context_.observer.handle_reply(id, {});
+void ContactCache::send_replies(const std::vector<Acknowledgement>& acknowledgements) {
+  for (const auto& [id, is_request_limited] : acknowledgements) {
+    context_.observer.handle_reply(id, {.is_request_limited = is_request_limited});
   }
 }
 

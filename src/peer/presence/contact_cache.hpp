@@ -9,6 +9,11 @@ namespace cedarline::presence {
 /// that is sent, because a restarted device may have to ring and publish without the directory.
 class ContactCache {
  public:
+  struct Acknowledgement {
+    CommandId id{};
+    bool is_request_limited = false;
+  };
+
   ContactCache(overlay::Context& context, const ContactBook& book)
       : context_(context), book_(book) {}
 
@@ -16,9 +21,10 @@ class ContactCache {
   void schedule_store(TimePoint now);
   /// The changes of one input share a write.
   void schedule_immediate_store(TimePoint now) { store_time_ = now; }
-  /// Acknowledges the command `id`, whose change the book holds, once the book is durable. The
+  /// Acknowledges a command, whose change the book holds, once the book is durable. The
   /// change stands at the directory, so a disk that fails or hangs only delays the reply.
-  void reply_once_stored(TimePoint now, CommandId id, TimePoint command_deadline);
+  void reply_once_stored(TimePoint now, Acknowledgement acknowledgement,
+                         TimePoint command_deadline);
   /// Stores the revocation of `user` as unconfirmed, and then calls `release`: within a second,
   /// even if the disk fails. The last `release` of one write stands for the earlier ones.
   void open_revocation(TimePoint now, CommandKind kind, UserId user,
@@ -27,6 +33,9 @@ class ContactCache {
   void close_revocation(TimePoint now, CommandKind kind, UserId user);
   bool is_block_open(UserId user) const {
     return std::ranges::count(open_revocations_->blocks, user) > 0;
+  }
+  bool is_removal_open(UserId user) const {
+    return std::ranges::count(open_revocations_->removals, user) > 0;
   }
   /// While the directory has shown the lists to be outdated, they are stored without the blocks.
   void set_blocks_outdated(TimePoint now, bool is_outdated);
@@ -37,7 +46,7 @@ class ContactCache {
 
  private:
   struct WaitingCommands {
-    std::vector<CommandId> ids;
+    std::vector<Acknowledgement> acknowledgements;
     TimePoint deadline = no_deadline;
     std::function<void(TimePoint now)> release;
   };
@@ -55,7 +64,7 @@ class ContactCache {
   std::shared_ptr<const ContactTable> build_stored_table() const;
 
   void handle_failure(TimePoint now, const WaitingCommands& commands);
-  void send_replies(const std::vector<CommandId>& ids);
+  void send_replies(const std::vector<Acknowledgement>& acknowledgements);
 
   overlay::Context& context_;
   const ContactBook& book_;

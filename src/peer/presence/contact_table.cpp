@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "crypto/user_name.hpp"
+#include "protocol/directory/inbox.hpp"
 #include "protocol/presence/varint.hpp"
 
 namespace cedarline::presence {
@@ -77,7 +78,7 @@ std::optional<ContactTable> ContactTable::parse_record(RecordPool* pool, ByteVie
   }
   if (version > format_version || version < format_version_without_block_list ||
       header.contact_count > contacts_max || header.unconfirmed_change_count > record.size() ||
-      (blocked_count > blocked_users_max && blocked_count != unknown_blocked_count)) {
+      (blocked_count > directory::block_list_size_max && blocked_count != unknown_blocked_count)) {
     return std::nullopt;
   }
   BlockList blocked_users;

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "crypto/user_name.hpp"
+#include "peer/presence/display_name_cache.hpp"
 
 namespace cedarline::presence {
 namespace {
@@ -34,6 +35,10 @@ void sort_by_name(std::vector<overlay::ContactEntry>& contacts) {
   std::ranges::sort(contacts, {}, &overlay::ContactEntry::user_name);
 }
 
+CallPolicy to_call_policy(bool blocks_strangers) {
+  return blocks_strangers ? CallPolicy::contacts : CallPolicy::anyone;
+}
+
 bool is_revocation(CommandKind kind) {
   return kind == CommandKind::block_user || kind == CommandKind::remove_contact;
 }
@@ -43,6 +48,7 @@ bool is_revocation(CommandKind kind) {
 struct ListSynchronizer::CachedList {
   UserId owner{};
   std::shared_ptr<const ContactTable> table;
+  DisplayNameCache names;
   std::size_t open_count = 0;
   /// Those of `table` by name, once a reply has needed them.
   std::vector<overlay::ContactEntry> contacts;
@@ -121,8 +127,8 @@ bool ListSynchronizer::is_book_current() const {
 std::shared_ptr<ListSynchronizer::CachedList> ListSynchronizer::share_cached_list(UserId owner) {
   std::shared_ptr<CachedList> cached = cached_list_.lock();
   if (!cached || cached->owner != owner) {
-    cached_list_ = cached =
-        std::make_shared<CachedList>(CachedList{owner, book_.load_table(owner)});
+    cached_list_ = cached = std::make_shared<CachedList>(
+        CachedList{owner, book_.load_table(owner), {context_.state_store, owner}});
   }
   return cached;
 }
@@ -149,24 +155,48 @@ void ListSynchronizer::list_contacts(TimePoint now, CommandId id, const std::str
     return;
   }
   ++cached->open_count;
-  directory_.fetch_contact_list(now, [this, id, cached, generation = generation_](
+  directory_.fetch_contact_list(now, [this, id, cached, generation = generation_,
+                                      deadline = context_.get_command_deadline(now)](
                                          TimePoint time, Result<overlay::ContactList> list) {
-    --cached->open_count;
     if (list) {
       if (generation == generation_) {
         handle_list(time, *list);
       }
-      sort_by_name(list->contacts);
-      std::ranges::sort(list->blocked_users);
-      send_list_reply(id, list->contacts, {.blocked_users = std::move(list->blocked_users)});
+      reply_with_names(time, id, deadline, cached, std::move(*list));
       return;
     }
+    --cached->open_count;
     const bool is_offline = list.error().code == ErrorCode::unavailable ||
                             (directory_.get_session() == nullptr && directory_.is_signing_in());
     if (!is_offline || generation != generation_ || !try_reply_from_cache(id, *cached)) {
       context_.fail_command(id, std::move(list.error()));
     }
   });
+}
+
+// A name that does not arrive by the deadline is the stored one.
+void ListSynchronizer::reply_with_names(TimePoint now, CommandId id, TimePoint deadline,
+                                        const std::shared_ptr<CachedList>& cached,
+                                        overlay::ContactList list) {
+  sort_by_name(list.contacts);
+  const bool blocks_strangers = std::erase(list.blocked_users, directory::strangers_name) > 0;
+  std::ranges::sort(list.blocked_users);
+  const std::vector<UserId> users =
+      cached->names.list_outdated_users(list.contacts, deadline - command_timeout);
+  const auto send_reply = [this, now, id, cached, blocks_strangers, list = std::move(list)](
+                              TimePoint /*time*/, const overlay::DisplayNames& names,
+                              const Result<>& /*result*/) {
+    --cached->open_count;
+    cached->names.update_names(list.contacts, names, now);
+    send_list_reply(
+        id, list.contacts, *cached,
+        {.blocked_users = list.blocked_users, .call_policy = to_call_policy(blocks_strangers)});
+  };
+  if (users.empty()) {
+    send_reply(now, {}, {});
+  } else {
+    directory_.fetch_display_names(now, users, deadline, send_reply);
+  }
 }
 
 bool ListSynchronizer::try_reply_from_cache(CommandId id, CachedList& cached) {
@@ -184,15 +214,23 @@ bool ListSynchronizer::try_reply_from_cache(CommandId id, CachedList& cached) {
     }
     sort_by_name(cached.contacts);
   }
-  send_list_reply(id, cached.contacts, {.is_cached = true});
+  Reply reply{.is_cached = true};
+  if (const ContactTable::BlockList& blocked_users = cached.table->get_blocked_users()) {
+    reply.call_policy =
+        to_call_policy(std::ranges::binary_search(*blocked_users, directory::get_strangers_id()));
+  }
+  send_list_reply(id, cached.contacts, cached, std::move(reply));
   return true;
 }
 
 void ListSynchronizer::send_list_reply(CommandId id,
                                        const std::vector<overlay::ContactEntry>& contacts,
-                                       Reply reply) {
+                                       const CachedList& cached, Reply reply) {
   for (const overlay::ContactEntry& entry : contacts) {
-    reply.contacts.push_back({entry.user_name, book_.get_shown_presence(entry.access.user)});
+    reply.contacts.push_back(
+        {entry.user_name, book_.get_shown_presence(entry.access.user),
+         cached.names.find_name(entry.access.user),
+         entry.access.presence_key ? ContactState::mutual : ContactState::pending});
   }
   context_.observer.handle_reply(id, reply);
 }
@@ -216,7 +254,7 @@ void ListSynchronizer::change_list(TimePoint now, CommandId id, CommandKind kind
           if (generation == generation_) {
             handle_change_result(time, kind, user_name, *result);
           }
-          cache_.reply_once_stored(time, id, deadline);
+          cache_.reply_once_stored(time, {id, result->is_request_limited}, deadline);
           return;
         }
         if (generation == generation_ && result.error().code == ErrorCode::outcome_unknown) {
@@ -255,19 +293,47 @@ void ListSynchronizer::handle_change_result(TimePoint now, CommandKind kind,
     connection_.mark_subscription_changed(now, crypto::derive_user_id(user_name));
   }
   check_time_ = now;
-  if (kind == CommandKind::block_user) {
+  if (kind == CommandKind::add_contact && !result.access.presence_key &&
+      !result.is_request_limited) {
+    context_.broadcast.handle_inbox_written(now, result.access.user);
+  }
+  if (kind == CommandKind::block_user ||
+      (kind == CommandKind::remove_contact && book_.blocks_strangers())) {
     context_.broadcast.handle_change(now, overlay::Change::user_blocked);
   }
 }
 
+bool ListSynchronizer::is_block_uncertain(UserId user) const {
+  return cache_.is_block_open(user) ||
+         book_.has_unconfirmed_change(CommandKind::block_user, user) ||
+         book_.has_unconfirmed_change(CommandKind::unblock_user, user);
+}
+
+// An uncertain call policy concerns no contact, and an uncertain contact only the policy
+// `contacts`.
 overlay::StoredBlock ListSynchronizer::find_stored_block(UserId user) const {
   using enum overlay::StoredBlock::State;
-  if (!is_book_current() || cache_.is_block_open(user) ||
-      book_.has_unconfirmed_change(CommandKind::block_user, user) ||
-      book_.has_unconfirmed_change(CommandKind::unblock_user, user)) {
+  if (!is_book_current() || is_block_uncertain(user)) {
     return {};
   }
-  return {book_.is_blocked(user) ? present : absent, book_.get_header().list_version};
+  const std::uint32_t list_version = book_.get_header().list_version;
+  if (book_.is_blocked(user)) {
+    return {present, list_version};
+  }
+  const bool is_policy_uncertain = is_block_uncertain(directory::get_strangers_id());
+  if (!is_policy_uncertain && !book_.blocks_strangers()) {
+    return {absent, list_version};
+  }
+  if (cache_.is_removal_open(user) || book_.has_unconfirmed_revocation(user)) {
+    return {};
+  }
+  if (book_.get_table()->find_contact(user)) {
+    return {absent, list_version};
+  }
+  if (is_policy_uncertain || book_.has_unconfirmed_change(CommandKind::add_contact, user)) {
+    return {};
+  }
+  return {present, list_version};
 }
 
 void ListSynchronizer::set_own_access(TimePoint now, const OwnAccess& access) {

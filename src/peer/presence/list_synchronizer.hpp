@@ -57,11 +57,14 @@ class ListSynchronizer {
   struct CachedList;
 
   bool has_granted_lists(const overlay::SessionInfo& session) const;
+  bool is_block_uncertain(UserId user) const;
   std::shared_ptr<CachedList> share_cached_list(UserId owner);
   /// Returns false if there is no cached list.
   bool try_reply_from_cache(CommandId id, CachedList& cached);
   void send_list_reply(CommandId id, const std::vector<overlay::ContactEntry>& contacts,
-                       Reply reply);
+                       const CachedList& cached, Reply reply);
+  void reply_with_names(TimePoint now, CommandId id, TimePoint deadline,
+                        const std::shared_ptr<CachedList>& cached, overlay::ContactList list);
   void read_list(TimePoint now);
   void replace_presence_key(TimePoint now);
   void read_access(TimePoint now, const std::vector<UserId>& users);

@@ -32,9 +32,21 @@ void PresenceClient::handle_command(TimePoint now, CommandId id, const Command& 
     set_presence(now, id, command.presence);
   } else if (command.kind == CommandKind::list_contacts) {
     synchronizer_.list_contacts(now, id, command.user);
+  } else if (command.kind == CommandKind::set_call_policy) {
+    set_call_policy(now, id, command.call_policy);
   } else {
     synchronizer_.change_list(now, id, command.kind, command.user);
   }
+}
+
+void PresenceClient::set_call_policy(TimePoint now, CommandId id, CallPolicy policy) {
+  if (policy > CallPolicy::contacts) {
+    context_.fail_command(id, {ErrorCode::invalid_argument, "policy must be anyone or contacts"});
+    return;
+  }
+  synchronizer_.change_list(
+      now, id, policy == CallPolicy::contacts ? CommandKind::block_user : CommandKind::unblock_user,
+      std::string(directory::strangers_name));
 }
 
 bool PresenceClient::has_confirmed_session() const {
@@ -125,8 +137,9 @@ bool PresenceClient::try_admit_caller(TimePoint now, UserId caller) {
   return contact && contact->access.presence_key;
 }
 
+// A cached contact may be the name of a deleted account, whose successor is a stranger.
 bool PresenceClient::may_be_blocked(UserId user) const {
-  return synchronizer_.has_unread_changes() || book_.is_blocked(user);
+  return synchronizer_.has_unread_changes() || book_.is_blocked(user) || book_.blocks_strangers();
 }
 
 // A contact's session counts as replaced once its successor's record has arrived. It need not have

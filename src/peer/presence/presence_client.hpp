@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "peer/presence/chosen_presence.hpp"
+#include "peer/presence/display_name_cache.hpp"
 #include "peer/presence/list_synchronizer.hpp"
 #include "peer/presence/location_lookup.hpp"
 
@@ -19,8 +20,9 @@ class PresenceClient final : public overlay::Component,
   PresenceClient(overlay::Context& context, overlay::DirectoryService& directory,
                  overlay::AttachmentService& attachments);
 
-  /// Takes add_contact, remove_contact, block_user, unblock_user, list_contacts and set_presence.
-  /// `command.user` is normalized; for list_contacts it is the device's own user, if it has one.
+  /// Takes add_contact, remove_contact, block_user, unblock_user, list_contacts, set_call_policy
+  /// and set_presence. `command.user` is normalized; for list_contacts it is the device's own user,
+  /// if it has one.
   void handle_command(TimePoint now, CommandId id, const Command& command);
 
   /// Takes the choice of a sign_in command, which applies if that login succeeds.
@@ -46,6 +48,9 @@ class PresenceClient final : public overlay::Component,
   }
   overlay::StoredBlock find_stored_block(UserId user) const override {
     return synchronizer_.find_stored_block(user);
+  }
+  std::string load_display_name(UserId contact) const override {
+    return presence::DisplayNameCache(context_.state_store, book_.get_owner()).find_name(contact);
   }
   bool try_admit_caller(TimePoint now, UserId caller) override;
   overlay::KeyQuery build_key_query(UserId contact) const override {
@@ -79,6 +84,7 @@ class PresenceClient final : public overlay::Component,
   std::vector<overlay::SeenSession> handle_updates(TimePoint now,
                                                    const std::vector<presence::Update>& updates);
   void set_presence(TimePoint now, CommandId id, Presence presence);
+  void set_call_policy(TimePoint now, CommandId id, CallPolicy policy);
   bool is_invisible() const { return chosen_presence_.get_presence() == Presence::invisible; }
   void load_device_presence(const overlay::SessionInfo& session);
   /// Reconciles the choices of the sign_in command, the device and the account.

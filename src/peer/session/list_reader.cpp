@@ -4,6 +4,7 @@
 
 #include "peer/session/errors.hpp"
 #include "peer/session/list_prefixes.hpp"
+#include "protocol/directory/inbox.hpp"
 #include "protocol/directory/plaintext.hpp"
 #include "protocol/directory/tunnel_rate.hpp"
 
@@ -54,7 +55,7 @@ struct ListReader::PageSet {
     add_pages(false, std::max(directory::contacts_per_page, prefixes.get_size(false)),
               std::min<std::size_t>(first_page.contact_count(), contacts_max));
     add_pages(true, prefixes.get_size(true),
-              std::min<std::size_t>(first_page.blocked_count(), blocked_users_max));
+              std::min<std::size_t>(first_page.blocked_count(), directory::block_list_size_max));
   }
 
   void add_pages(bool is_block_list, std::size_t offset, std::size_t list_size) {

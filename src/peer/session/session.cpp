@@ -229,7 +229,8 @@ overlay::SessionInfo Session::describe_grant(const directory::SignInGrant& grant
           .chosen_presence = grant.chosen_presence,
           .is_resumed = !grant.device,
           .presence_epoch = grant.presence_epoch,
-          .epoch_floor = grant.epoch_floor};
+          .epoch_floor = grant.epoch_floor,
+          .has_unread_inbox = grant.has_unread_inbox};
 }
 
 void Session::report_sign_in(TimePoint now) const {

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "peer/session/account_commands.hpp"
+#include "peer/session/display_name_reader.hpp"
 #include "peer/session/key_renewal.hpp"
 #include "peer/session/sign_in.hpp"
 
@@ -77,6 +78,10 @@ class Session final : public overlay::Component,
   /// The resume makes them the location hint.
   void set_attachments(const overlay::AddressList& attachments);
 
+  /// For the components that make their own requests.
+  SessionChannel& get_channel() { return *this; }
+  RequestQueue& get_queue() { return queue_; }
+
   /// These two require a session.
   directory::RequestKey get_request_key() const;
   std::uint32_t get_supernode_count_at_grant() const { return active_->supernode_count; }
@@ -120,6 +125,10 @@ class Session final : public overlay::Component,
                       overlay::Callback<overlay::RingPermit> callback) override {
     send_permit_request(now, caller, std::move(callback), {});
   }
+  void request_first_permit(TimePoint now, const link::SessionId& caller,
+                            overlay::Callback<overlay::RingPermit> callback) override {
+    send_permit_request(now, caller, std::move(callback), {}, /*needs_display_name=*/true);
+  }
   void request_urgent_permit(TimePoint now, const link::SessionId& caller,
                              overlay::Callback<overlay::RingPermit> callback) override {
     send_permit_request(now, caller, std::move(callback), answer_schedule);
@@ -137,6 +146,10 @@ class Session final : public overlay::Component,
                                         overlay::Callback<overlay::ContactList> callback) override;
   void fetch_contact_access(TimePoint now, UserId contact, std::uint32_t key_version,
                             overlay::Callback<overlay::ContactAccess> callback) override;
+  void fetch_display_names(TimePoint now, const std::vector<UserId>& users, TimePoint deadline,
+                           const overlay::DisplayNameCallback& callback) override {
+    read_display_names(now, *this, users, deadline, callback);
+  }
   std::function<void(TimePoint now)> hold_requests() override { return queue_.hold_requests(); }
   void change_list(TimePoint now, CommandKind kind, const std::string& user_name,
                    overlay::Callback<overlay::ListChangeResult> callback) override;
@@ -232,7 +245,7 @@ class Session final : public overlay::Component,
                     DirectoryResponseCallback callback, RequestPaths paths);
   void send_permit_request(TimePoint now, const link::SessionId& caller,
                            overlay::Callback<overlay::RingPermit> callback,
-                           TransmissionSchedule schedule);
+                           TransmissionSchedule schedule, bool needs_display_name = false);
   Result<directory::proto::Response> interpret_answer(TimePoint now,
                                                       const link::SessionId& session_id,
                                                       bool was_restored, RequestKind kind,

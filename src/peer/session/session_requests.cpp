@@ -104,9 +104,10 @@ Result<overlay::ListChangeResult> convert_list_change(CommandKind kind, UserId t
                                                       const proto::Response& response) {
   const proto::Access& access = get_first_contact(response);
   if (!access.has_error_code()) {
-    return overlay::ListChangeResult{
-        response.own_access().list_version(), convert_presence_key(response.own_access()),
-        convert_access(target, access, response.epoch_floor()), response.log_position()};
+    return overlay::ListChangeResult{response.own_access().list_version(),
+                                     convert_presence_key(response.own_access()),
+                                     convert_access(target, access, response.epoch_floor()),
+                                     response.log_position(), access.is_request_limited()};
   }
   if (access.error_code() != to_underlying(ErrorCode::limit_exceeded)) {
     return make_directory_error(ErrorCode::unknown_user);
@@ -120,7 +121,8 @@ Result<overlay::ListChangeResult> convert_list_change(CommandKind kind, UserId t
 
 bool is_background_request(const proto::SessionRequest& request) {
   return request.has_report_role() || request.has_get_access() || request.has_validate_session() ||
-         request.get_page().offset() > 0;
+         request.get_page().offset() > 0 || request.has_report_missed_calls() ||
+         request.has_read_inbox() || request.has_get_display_names();
 }
 
 }  // namespace
@@ -263,6 +265,9 @@ Result<proto::Response> Session::interpret_answer(TimePoint now, const link::Ses
       serial > context_.config.network.serial) {
     context_.broadcast.handle_network_serial(now, serial, std::nullopt);
   }
+  if (response->has_unread_inbox()) {
+    context_.broadcast.handle_inbox_changed(now);
+  }
   if (response->epoch_floor() != 0) {
     context_.broadcast.handle_epoch_floor_claimed(
         now, response->epoch_floor(),
@@ -273,15 +278,16 @@ Result<proto::Response> Session::interpret_answer(TimePoint now, const link::Ses
 
 void Session::send_permit_request(TimePoint now, const link::SessionId& caller,
                                   overlay::Callback<overlay::RingPermit> callback,
-                                  TransmissionSchedule schedule) {
+                                  TransmissionSchedule schedule, bool needs_display_name) {
   proto::SessionRequest request;
+  request.mutable_get_permit()->set_needs_display_name(needs_display_name);
   request.mutable_get_permit()->set_caller(to_underlying(caller.user));
   request.mutable_get_permit()->set_caller_epoch(to_underlying(caller.epoch));
   const auto convert = [this, caller, expiry = now + permit_lifetime](
                            TimePoint now,
                            const proto::Response& response) -> Result<overlay::RingPermit> {
     if (response.verdict() == proto::GRANTED) {
-      return overlay::RingPermit{expiry, Duration(response.log_time_ns())};
+      return overlay::RingPermit{expiry, Duration(response.log_time_ns()), response.display_name()};
     }
     if (response.verdict() == proto::CALLER_BLOCKED) {
       return make_directory_error(ErrorCode::blocked);

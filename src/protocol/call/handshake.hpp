@@ -15,9 +15,10 @@ namespace cedarline::call {
 enum class SignalType : std::uint8_t {
   invite,
   invite_reply,
-  packet,       ///< token, packet
-  key_request,  ///< KeyRequest, signature
-  key_reply,    ///< ephemeral key, encrypted overlay::OwnerKey
+  packet,        ///< token, packet
+  key_request,   ///< KeyRequest, signature
+  key_reply,     ///< ephemeral key, encrypted overlay::OwnerKey
+  inbox_notice,  ///< A random id (8)
 };
 
 /// From the location hint that the caller obtained for this dial; zero if it has none.

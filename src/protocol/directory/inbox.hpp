@@ -5,6 +5,7 @@
 #include <map>
 #include <string_view>
 
+#include "base/constants.hpp"
 #include "base/ids.hpp"
 #include "base/time.hpp"
 #include "crypto/user_name.hpp"
@@ -15,8 +16,8 @@ inline constexpr std::size_t missed_calls_max = 100;
 /// In a full list, a user with more entries than this loses its own first.
 inline constexpr std::size_t missed_calls_per_user_max = 10;
 inline constexpr int reports_per_request_max = 8;
-/// A device discards a report that it could not deliver for this long.
-inline constexpr std::chrono::seconds report_age_max = 7 * 24h;
+/// An older report is dated this long ago.
+inline constexpr std::chrono::seconds report_age_max = 365 * 24h;
 
 inline constexpr std::size_t open_requests_max = 200;
 /// A sender may send this many contact requests at once, and then one in each interval.
@@ -29,6 +30,7 @@ inline constexpr int display_names_per_query_max = 48;
 /// calls. The call policy `contacts` so has the versions and the durability of a block. No account
 /// can have this name.
 inline constexpr std::string_view strangers_name = "*";
+inline constexpr std::size_t block_list_size_max = blocked_users_max + 1;
 
 inline UserId get_strangers_id() {
   static const UserId id = crypto::derive_user_id(strangers_name);

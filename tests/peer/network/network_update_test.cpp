@@ -183,7 +183,7 @@ TEST_F(NetworkUpdateTest, NewWatcherSeesThePresenceOfASessionFromBeforeTheRotati
   bob.start_process();
   network_.run_for(presence_lag_max);
   EXPECT_THAT(bob.run_command({list_contacts}).contacts,
-              testing::ElementsAre(Contact{"ann", Presence::online}));
+              testing::ElementsAre(Contact{"ann", Presence::online, "", ContactState::mutual}));
 }
 
 TEST_F(NetworkUpdateTest, RotationWithoutWaitsRepairsItself) {

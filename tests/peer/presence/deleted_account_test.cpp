@@ -30,7 +30,8 @@ TEST_F(DeletedAccountTest, OtherContactsKeepSeeingThePresenceAndTheNameCanBeAdde
   register_bob_again();
   PeerDevice& stranger = add_peer("bob", SupernodeMode::never);
   ASSERT_FALSE(stranger.run_command({add_contact, "ann"}).error);
-  EXPECT_EQ(ann->run_command({list_contacts}).contacts, (std::vector<Contact>{{"eve", online}}));
+  EXPECT_EQ(ann->run_command({list_contacts}).contacts,
+            (std::vector<Contact>{{"eve", online, "", ContactState::mutual}}));
   choose_presence(busy);
   network.run_for(15s);
   EXPECT_EQ(get_shown_presence(*eve), busy);

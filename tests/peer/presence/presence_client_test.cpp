@@ -27,7 +27,7 @@ TEST_F(PresenceClientTest, MutualContactSeesEachPresence) {
   }
   EXPECT_EQ(ann.event_counts["bob"], 5);
   EXPECT_THAT(ann.run_command({.kind = CommandKind::list_contacts}).contacts,
-              ElementsAre(Contact{"bob", online}));
+              ElementsAre(Contact{"bob", online, "", ContactState::mutual}));
 }
 
 TEST_F(PresenceClientTest, OfflineCannotBeSet) {
@@ -68,7 +68,7 @@ TEST_F(PresenceClientTest, OfflineListComesFromTheCacheAndLacksOnlyUnacknowledge
     device->directory.error_code = ErrorCode::unavailable;
     const Reply reply = device->run_command(list);
     EXPECT_TRUE(reply.is_cached);
-    EXPECT_THAT(reply.contacts, ElementsAre(Contact{"bob", offline}));
+    EXPECT_THAT(reply.contacts, ElementsAre(Contact{"bob", offline, "", ContactState::mutual}));
   }
   EXPECT_TRUE(restarted.run_command({.kind = CommandKind::list_contacts, .user = "eve"}).error);
   ann.directory.error_code = ErrorCode::outcome_unknown;
@@ -76,7 +76,8 @@ TEST_F(PresenceClientTest, OfflineListComesFromTheCacheAndLacksOnlyUnacknowledge
   ann.directory.error_code = ErrorCode::unavailable;
   restarted.state = ann.state;
   for (PresenceDevice* device : {&ann, &restarted}) {
-    EXPECT_THAT(device->run_command(list).contacts, ElementsAre(Contact{"bob", offline}));
+    EXPECT_THAT(device->run_command(list).contacts,
+                ElementsAre(Contact{"bob", offline, "", ContactState::mutual}));
   }
 }
 

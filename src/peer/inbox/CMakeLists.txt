@@ -1,0 +1,1 @@
+cedarline_add_library(cedarline_inbox cedarline_session)

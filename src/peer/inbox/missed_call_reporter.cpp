@@ -1,0 +1,153 @@
+#include "peer/inbox/missed_call_reporter.hpp"
+
+#include "peer/inbox/retry_delay.hpp"
+#include "peer/inbox/stored_reports.pb.h"
+#include "protocol/directory/inbox.hpp"
+#include "wire/protobuf.hpp"
+
+namespace cedarline::peer {
+namespace {
+
+namespace proto = directory::proto;
+
+constexpr std::uint32_t format_version = 1;
+
+static_assert(to_underlying(MissedCallReason::offline) == proto::CALLEE_OFFLINE &&
+              to_underlying(MissedCallReason::busy) == proto::CALLEE_BUSY &&
+              to_underlying(MissedCallReason::no_answer) == proto::NO_ANSWER);
+
+std::int64_t to_unix_time(const overlay::Context& context, TimePoint time) {
+  return (time.time_since_epoch() + context.observer.read_wall_clock_offset()) / 1s;
+}
+
+}  // namespace
+
+// The peer's clock may have restarted, so only the wall clock can date a stored report.
+void MissedCallReporter::load_queue(TimePoint now) {
+  const auto record = context_.state_store.load_record(overlay::StateKey::missed_calls);
+  const auto stored = record ? wire::parse_message<pb::StoredReports>(*record) : std::nullopt;
+  if (!stored || stored->format_version() != format_version) {
+    return;
+  }
+  const std::int64_t unix_time = to_unix_time(context_, now);
+  for (const pb::StoredReports::Report& report : stored->reports()) {
+    const std::chrono::seconds age(
+        unix_time -
+        std::clamp(report.unix_time(), unix_time - directory::report_age_max.count(), unix_time));
+    if (report.reason() <= to_underlying(MissedCallReason::no_answer) &&
+        report.reporter() != report.other_user() && queue_.size() < queue_size_max) {
+      queue_.push_back({UserId{report.reporter()},
+                        {UserId{report.other_user()}, report.is_incoming(), report.dial_id(),
+                         static_cast<MissedCallReason>(report.reason()), now - age}});
+    }
+  }
+  schedule_request(now);
+}
+
+Bytes MissedCallReporter::encode_queue() const {
+  pb::StoredReports stored;
+  stored.set_format_version(format_version);
+  for (const auto& [reporter, dial] : queue_) {
+    pb::StoredReports::Report& report = *stored.add_reports();
+    report.set_reporter(to_underlying(reporter));
+    report.set_other_user(to_underlying(dial.other_user));
+    report.set_is_incoming(dial.is_incoming);
+    report.set_dial_id(dial.dial_id);
+    report.set_reason(to_underlying(dial.reason));
+    report.set_unix_time(to_unix_time(context_, dial.time));
+  }
+  return queue_.empty() ? Bytes() : wire::serialize_message(stored);
+}
+
+void MissedCallReporter::store_queue() {
+  queue_.shrink_to_fit();
+  context_.state_store.queue_record(overlay::StateKey::missed_calls, encode_queue());
+}
+
+void MissedCallReporter::add_dial(TimePoint now, const overlay::MissedDial& dial) {
+  const overlay::SessionInfo* session = session_.get_session();
+  if (session == nullptr || dial.other_user == session->ticket.claims.user) {
+    return;
+  }
+  queue_.push_back({session->ticket.claims.user, dial});
+  if (queue_.size() > queue_size_max) {
+    queue_.erase(directory::select_evicted_call(
+        queue_, [](const Report& report) { return to_underlying(report.dial.other_user); }));
+  }
+  ++open_write_count_;
+  context_.state_store.commit_record(now, overlay::StateKey::missed_calls, encode_queue(),
+                                     now + command_timeout,
+                                     [this](TimePoint, const Result<>&) { --open_write_count_; });
+  if (failure_count_ == 0 || send_time_ == no_deadline) {
+    send_time_ = now;
+    // At once, so that it precedes a list_missed_calls or a sign_out that follows the call.
+    handle_timeout(now);
+  }
+}
+
+void MissedCallReporter::erase_reports(UserId reporter) {
+  if (std::erase_if(queue_, [&](const Report& report) { return report.reporter == reporter; }) >
+      0) {
+    store_queue();
+  }
+}
+
+void MissedCallReporter::schedule_request(TimePoint now) {
+  failure_count_ = 0;
+  send_time_ = queue_.empty() ? no_deadline : now;
+}
+
+void MissedCallReporter::handle_timeout(TimePoint now) {
+  if (now < poll_timeout()) {
+    return;
+  }
+  send_time_ = no_deadline;
+  const overlay::SessionInfo* session = session_.get_session();
+  proto::SessionRequest request;
+  std::vector<Report> reports;
+  for (const Report& queued : queue_) {
+    if (session == nullptr || queued.reporter != session->ticket.claims.user ||
+        std::ssize(reports) == directory::reports_per_request_max) {
+      continue;
+    }
+    reports.push_back(queued);
+    proto::MissedCallReport& report = *request.mutable_report_missed_calls()->add_reports();
+    report.set_other_user(to_underlying(queued.dial.other_user));
+    report.set_is_incoming(queued.dial.is_incoming);
+    report.set_dial_id(queued.dial.dial_id);
+    report.set_reason(static_cast<proto::InboxEntryKind>(queued.dial.reason));
+    report.set_age_seconds(std::min<Duration>(now - queued.dial.time, directory::report_age_max) /
+                           1s);
+  }
+  if (reports.empty()) {
+    return;
+  }
+  is_sending_ = true;
+  session_.get_channel().send_request(
+      now, std::move(request), now + command_timeout,
+      [this, reports](TimePoint time, const Result<proto::Response>& result) {
+        is_sending_ = false;
+        if (result) {
+          handle_acknowledgement(time, reports);
+        } else {
+          send_time_ =
+              time + draw_retry_delay(context_.random, session_, result.error(), failure_count_++);
+        }
+      });
+}
+
+void MissedCallReporter::handle_acknowledgement(TimePoint now, const std::vector<Report>& reports) {
+  std::erase_if(queue_,
+                [&](const Report& queued) { return std::ranges::count(reports, queued) > 0; });
+  store_queue();
+  schedule_request(now);
+  for (const Report& report : reports) {
+    if (report.dial.is_incoming) {
+      context_.broadcast.handle_inbox_changed(now);
+    } else {
+      context_.broadcast.handle_inbox_written(now, report.dial.other_user);
+    }
+  }
+}
+
+}  // namespace cedarline::peer

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <vector>
+
+#include "peer/session/session.hpp"
+
+namespace cedarline::peer {
+
+/// Reports missed calls to the directory, each until it is acknowledged. The queue is in the state
+/// directory, so it outlasts an outage and a restart. A report waits for a session of its own user.
+class MissedCallReporter {
+ public:
+  static constexpr std::size_t queue_size_max = 200;
+
+  MissedCallReporter(overlay::Context& context, Session& session)
+      : context_(context), session_(session) {}
+
+  void load_queue(TimePoint now);
+  /// Ignores `dial` without a session.
+  void add_dial(TimePoint now, const overlay::MissedDial& dial);
+  void erase_reports(UserId reporter);
+  /// Ends the back-off, after a sign that the directory may answer.
+  void schedule_request(TimePoint now);
+
+  /// Returns whether the queue is being stored, or a first attempt is open.
+  bool is_busy() const { return open_write_count_ > 0 || (is_sending_ && failure_count_ == 0); }
+  void handle_timeout(TimePoint now);
+  TimePoint poll_timeout() const { return is_sending_ ? no_deadline : send_time_; }
+
+ private:
+  struct Report {
+    UserId reporter{};
+    overlay::MissedDial dial;
+
+    bool operator==(const Report&) const = default;
+  };
+
+  Bytes encode_queue() const;
+  /// For a removal, whose loss only repeats a report.
+  void store_queue();
+  void handle_acknowledgement(TimePoint now, const std::vector<Report>& reports);
+
+  overlay::Context& context_;
+  Session& session_;
+  /// The oldest first.
+  std::vector<Report> queue_;
+  TimePoint send_time_ = no_deadline;
+  std::uint32_t failure_count_ = 0;
+  std::uint16_t open_write_count_ = 0;
+  bool is_sending_ = false;
+};
+
+}  // namespace cedarline::peer
