@@ -96,3 +96,31 @@ On the four worst machines that I looked at, lag coincided with no idle time: th
 That is rightly an invalid run, and the freeze monitor excuses none of it. **The next run needs four cores on each client machine.**
 
 Two rehearsals on ten client machines saturated them too. With a warm-up of 70 s they ran out of ephemeral ports. With 30% restarting in 100 s, the pool doubled and had not recovered 90 s later.
+
+## Past the limit: `consumer-flash`
+
+The same machines, seed 5302, `--warm-up 340s`, with the cold standbys and the first changes to outages. 90% of the clients restart in 10 s, and return within 50 s. [Report](results/consumer-flash-5302.json).
+
+**The run is invalid, and the network never recovered.** From 45 s on no machine had idle time, workers lagged by up to 96 s, and one machine's share ended early. 92% of the calls failed. No replaced session won, and no write that was read back was lost.
+
+| | Before | 60 s | 120 s | 180 s |
+|---|---|---|---|---|
+| Clients attached to a live supernode, in thousands | 300 | 124 | 230 | 241 |
+| Supernodes | 1,635 | 2,559 | 3,166 | 3,547 |
+| Primary clients of each | 184 | 43 | 17 | 14 |
+| Control traffic of each, in kbit/s | 170 | 599 | 644 | 593 |
+| Requests to re-attach, each second | | 6,840 | 5,998 | 5,995 |
+
+Two loops kept it there. Candidates went on promoting while the supernodes were nearly empty, and each supernode adds presence traffic. And the kernel gives a process with one peer the weight of one with 700, so the eligible peers took 24% of the cores and all other
+clients 5%, less than before the storm. The second is the harness's, and real clients share no CPU. But the first may be the product's, wherever many clients are slow at once.
+
+## What stands in the way
+
+| Obstacle | Measurement |
+|---|---|
+| Round trips and retry timers of a stranger's call | Dial to ring takes 2.1 times its limit, and 4.3 times at the 90th percentile |
+| Finding a callee that has just attached | 1.2 s from the attach to the first ring, and 2.4 s without the directory, against 0.5 and 0.6 s |
+| Waves: a power cut, the directory's return | They hold 46% of the failed calls in 11% of the time |
+| The test machines | A datagram costs 190 µs there, against 5.5 µs on loopback |
+
+Both runs and the rehearsals took 304 core-hours.
