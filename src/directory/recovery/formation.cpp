@@ -365,12 +365,6 @@ tl::expected<FormationPlan, Obstacle> plan_formation(const ClusterView& view) {
     return wait_because(*loss);
   }
   std::optional<Source> source = select_source(offers, is_forced);
-  const ReplicaSet silent = make_replica_range(view.get_replica_count()) & ~offering;
-  const ReplicaSet restored = view.select_members(
-      [&](auto& member) { return source && is_restored_after(member.offer(), source->offer); });
-  if (!is_forced && restored.any() && quorum.is_reached_by((restored | silent).count())) {
-    return tl::unexpected(describe_missing_replicas(view, silent));
-  }
   if (!source) {
     return wait_for_operator("no replica has data: waiting for `cedarline restore`");
   }
