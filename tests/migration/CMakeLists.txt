@@ -1,1 +1,1 @@
-cedarline_add_test(migration_test cedarline_directory_migration)
+cedarline_add_test(migration_test cedarline_directory_migration cedarline_peer_migration)

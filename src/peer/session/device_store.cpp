@@ -4,6 +4,7 @@
 
 #include "crypto/user_name.hpp"
 #include "link/link_table.hpp"
+#include "migration/peer/session_record.hpp"
 #include "peer/session/errors.hpp"
 
 namespace cedarline::peer {
@@ -27,7 +28,8 @@ DeviceStore::DeviceStore(overlay::Context& context)
   if (!bytes || bytes->empty()) {
     return;
   }
-  wire::Reader reader(*bytes);
+  const auto converted = migration::convert_session_record(*bytes, context.random);
+  wire::Reader reader(converted ? *converted : *bytes);
   const auto version = reader.read<std::uint8_t>();
   stored_protocol_ = reader.read<Protocol>();
   record_.user_name = as_string_view(reader.read_bytes(reader.read<std::uint8_t>()));
@@ -36,33 +38,22 @@ DeviceStore::DeviceStore(overlay::Context& context)
   record_.token_nonce = reader.read<std::uint64_t>();
   record_.next_token_nonce = reader.read<std::uint64_t>();
   replica_choice_ = reader.read<ReplicaChoice>();
-  if (version == 1) {
-    record_.key_seed = context.random.draw_bytes<sizeof(crypto::Key)>();
-  } else {
-    record_.key_seed = reader.read<crypto::Key>();
-    record_.key_id = reader.read<std::uint32_t>();
-  }
-  if (version >= 3) {
-    const auto epoch = reader.read<std::uint64_t>();
-    record_.epoch = version >= 5 ? Epoch{epoch} : make_epoch(static_cast<std::uint32_t>(epoch));
-  }
-  if (version >= 4) {
-    record_.login_generation = reader.read<std::uint32_t>();
-  }
-  if (version >= 5) {
-    record_.installation_id = reader.read<std::uint64_t>();
-  }
-  if (version == 0 || (version >= 5 && !read_certificate(reader)) || version > record_version ||
-      stored_protocol_ > Protocol::tcp || !reader.is_complete()) {
+  record_.key_seed = reader.read<crypto::Key>();
+  record_.key_id = reader.read<std::uint32_t>();
+  record_.epoch = reader.read<Epoch>();
+  record_.login_generation = reader.read<std::uint32_t>();
+  record_.installation_id = reader.read<std::uint64_t>();
+  if (version != record_version || !read_certificate(reader) || stored_protocol_ > Protocol::tcp ||
+      !reader.is_complete()) {
     throw InputError(
         fmt::format("the session record in the state directory ({} bytes, format version {}) is "
                     "not a valid record of version {}; delete it and sign in again",
-                    bytes->size(), version, record_version));
+                    bytes->size(), bytes->front(), record_version));
   }
   context.links.get_protocol_selector().set_preferred_protocol(stored_protocol_);
   if (record_.is_provisional()) {
     enrollment_ = std::make_unique<DeviceRecord>(std::exchange(record_, {}));
-  } else if (version < 5 && !record_.user_name.empty()) {
+  } else if (converted && !record_.user_name.empty()) {
     // Every snapshot of this record gives the same seed.
     record_.installation_id = load_installation_id(hash_integers(record_.device.id));
   }

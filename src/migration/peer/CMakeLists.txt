@@ -1,0 +1,1 @@
+cedarline_add_library(cedarline_peer_migration cedarline_crypto)
