@@ -32,7 +32,14 @@ void Encoder::reduce_complexity() {
 
 void Encoder::set_frame_size_max(std::size_t size) {
   const auto bit_count = static_cast<int>(8 * std::min(size, encoded_frame_size));
-  opus_encoder_ctl(state_.get(), OPUS_SET_BITRATE(bit_count * int{1s / audio_frame_interval}));
+  const int bitrate = bit_count * int{1s / audio_frame_interval};
+  opus_int32 previous_bitrate = 0;
+  opus_encoder_ctl(state_.get(), OPUS_GET_BITRATE(&previous_bitrate));
+  // SILK narrows its bandwidth only in a pause, and until then mutes the frames that do not fit.
+  if (bitrate < previous_bitrate) {
+    opus_encoder_ctl(state_.get(), OPUS_RESET_STATE);
+  }
+  opus_encoder_ctl(state_.get(), OPUS_SET_BITRATE(bitrate));
 }
 
 Bytes Encoder::encode_frame(PcmView frame) {
