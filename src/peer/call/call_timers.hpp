@@ -6,9 +6,6 @@
 
 namespace cedarline::peer {
 
-/// The last switch of the prototype. It is always on.
-constexpr Duration knob(const char* /*name*/, int /*value*/) { return 1ms; }
-
 /// The time of an event that has not happened. Add to it and compare; subtracting overflows.
 inline constexpr TimePoint never = TimePoint::min();
 

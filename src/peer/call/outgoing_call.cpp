@@ -36,8 +36,7 @@ OutgoingCall::OutgoingCall(CallContext& context, TimePoint now, CommandId comman
       reply_deadline_(context.peer.get_command_deadline(now)),
       signals_(context, remote_session.user),
       ephemeral_keys_(context.generate_ephemeral_keys()) {
-  if (context.get_typical_rtt().get_rtt() >= dated_invite_rtt_min && !context.is_directory_silent &&
-      knob("K_DATE", 1) > 0ms) {
+  if (context.get_typical_rtt().get_rtt() >= dated_invite_rtt_min && !context.is_directory_silent) {
     signals_.get_locator().request_date();
   }
 }
