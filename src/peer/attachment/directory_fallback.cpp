@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 
 #include "base/backoff.hpp"
+#include "link/link_table.hpp"
 
 namespace cedarline::peer {
 namespace {
@@ -20,6 +21,8 @@ constexpr Duration fetch_postponement_max = 30s;
 constexpr Duration hint_update_delay = 150ms;
 /// From the second update in a row. The first may name a supernode that is about to fail too.
 constexpr Duration hint_update_interval = 3s;
+/// Up to it, the four round trips of a call through the presence index ring within 2.4 s.
+constexpr Duration indexed_rtt_max = 600ms;
 constexpr Duration failed_request_delay = 2s;
 /// While the attachments find the directory silent too. It spreads the updates at its return.
 constexpr Backoff outage_backoff{2 * failed_request_delay, 5min};
@@ -152,10 +155,16 @@ void DirectoryFallback::update_requests(TimePoint now) {
   const auto is_hinted = [this](const Attachment& entry) {
     return entry.is_healthy() && absl::c_linear_search(attachments_.location_hint, entry.address);
   };
+  const std::size_t hinted_count = attachments_.count_entries(is_hinted);
+  // A lookup in the index takes a round trip more than a hint, and would make a distant ring late.
+  // So a distant client keeps two attachments in its hint, one of which may fail unnoticed.
+  const bool is_hint_thin =
+      context_.links.get_typical_rtt().get_rtt() > indexed_rtt_max &&
+      hinted_count < std::min<std::size_t>(2, attachments_.count_entries(&Attachment::is_healthy));
   const bool is_hint_stale =
       is_attached && context_.config.policy.location_hints &&
-      (failure_count_ < attachments_max ? attachments_.count_locatable_entries(now)
-                                        : attachments_.count_entries(is_hinted)) == 0;
+      (is_hint_thin || (failure_count_ < attachments_max ? attachments_.count_locatable_entries(now)
+                                                         : hinted_count) == 0);
   if (is_attached) {
     update_notice_holders(now, is_hint_stale);
   }

@@ -9,6 +9,10 @@ constexpr Duration congestion_pause = 60s;
 /// Enough for a search to measure the delay of the other paths.
 constexpr std::uint32_t congested_packets_per_copy = 10;
 constexpr double yielding_kbps = call::low_rate_kbps / 2;
+/// A distant call cannot wait for the echo that confirms the direct path, which is half a round
+/// trip behind the other end's probe. That probe's source may be forged, hence the limit for each
+/// call.
+constexpr int unconfirmed_copies_max = 25;
 /// Holds the frames that the application sends before it has followed a change of the rate.
 constexpr double burst_byte_count = 600;
 static_assert(burst_byte_count >= call::get_audio_wire_size(audio_frame_size_max));
@@ -53,6 +57,10 @@ void AudioStream::send_frame(TimePoint now, ByteView payload, const Conditions& 
   // The first frames of a run go on all paths, since the one in use may have died unnoticed.
   if (follows_pause ? previous_time + heartbeat_interval <= now : !is_streaming(now)) {
     redundancy_expiry_ = now + 2 * get_hedge_interval(paths_.get_typical_rtt());
+    // The request for the direct path of a distant call may take a round trip to arrive.
+    if (sent_frame_count_ == 0 && paths_.is_distant()) {
+      direct_copy_expiry_ = now + 2 * paths_.get_typical_rtt().get_rtt();
+    }
   }
   pause_time_ = follows_pause ? pause_time_ : now + audio_pause_timeout;
   const AudioFrame frame{sent_frame_count_++, payload, follows_pause};
@@ -110,6 +118,12 @@ void AudioStream::send_packet(TimePoint now, ByteView plaintext) {
         (path.may_deliver() && (sends_in_turn || (sends_copies && takes_copy(path))))) {
       targets.push_back(&path);
     }
+  }
+  if (Path* direct = paths_.find_path(PathId::direct);
+      now < direct_copy_expiry_ && direct->receive_time != never && !is_congested(now) &&
+      std::ranges::count(targets, direct) == 0 &&
+      (direct->is_confirmed() || ++unconfirmed_copy_count_ <= unconfirmed_copies_max)) {
+    targets.push_back(direct);
   }
   // A packet without a copy must not go to a relay that the other end may not have joined.
   if (sends_in_turn && std::ranges::any_of(targets, &Path::is_confirmed)) {

@@ -72,6 +72,10 @@ class AudioStream {
   /// Since when a relay has demanded the low rate.
   TimePoint rate_limit_start_ = no_deadline;
   TimePoint pause_time_ = never;
+  /// The copies that have gone to a direct address before its echo.
+  int unconfirmed_copy_count_ = 0;
+  /// Until then, the direct path gets a copy of each packet.
+  TimePoint direct_copy_expiry_ = never;
   TimePoint redundancy_expiry_ = never;
   TimePoint congestion_time_ = never;
   crypto::ReplayWindow received_frames_;

@@ -196,6 +196,7 @@ bool CallConnection::handle_packet(TimePoint now, Path& path, const Endpoint& so
   }
   if (path.id == PathId::direct) {
     puncher_.set_source_address(now, source.address);
+    path.remote = path.is_confirmed() ? path.remote : source;
   }
   if (const auto* state = std::get_if<StateFrame>(&*frame)) {
     handle_state(now, path.id, source, *state);
@@ -291,7 +292,9 @@ void CallConnection::send_state_reply(TimePoint now, const ReturnRoute& route) {
 }
 
 void CallConnection::announce_answer(Duration deadline) {
-  state_.local.phase = call::EndState::ANSWERED;
+  if (std::exchange(state_.local.phase, call::EndState::ANSWERED) != call::EndState::ANSWERED) {
+    puncher_.expedite_probe();
+  }
   state_.local.answer_deadline = std::chrono::floor<std::chrono::milliseconds>(deadline);
 }
 
@@ -404,10 +407,10 @@ bool CallConnection::is_ready_for_audio(Schedule& schedule) const {
   const auto is_prompt = [&](const Path& path) {
     const Duration rtt =
         path.rtt.has_sample() ? path.rtt.get_rtt() : start_time_ - path.creation_time;
-    return path.is_confirmed() && rtt <= prompt_rtt_max;
+    return path.is_confirmed() && rtt <= audio_delay_max;
   };
   return std::ranges::count_if(paths_, has_delivered) > 1 ||
-         (!is_redundant() && std::ranges::any_of(paths_, is_prompt)) ||
+         std::ranges::any_of(paths_, is_prompt) ||
          (has_media_path() && schedule.is_due(start_time_ + get_loss_timeout(get_typical_rtt())));
 }
 

@@ -12,6 +12,9 @@ inline constexpr TimePoint never = TimePoint::min();
 /// Covers the scheduling delay of a busy host, which a short round trip does not predict.
 inline constexpr Duration hedge_interval_min = 100ms;
 
+/// Users expect two-way audio this long after the answer.
+inline constexpr Duration audio_delay_max = 1s;
+
 /// The answer and the caller's first frame take one round trip, and a loss may cost another.
 inline constexpr Duration prompt_rtt_max = 400ms;
 
@@ -53,6 +56,7 @@ class RetryTimer {
            Backoff{initial_interval, std::max(initial_interval, interval_max)}.get_limit(
                unanswered_count_ / copies_per_interval);
   }
+  int get_unanswered_count() const { return unanswered_count_; }
   bool is_unanswered() const { return unanswered_count_ > 0; }
   TimePoint get_send_time() const { return send_time_; }
   /// Returns when the first of the latest unanswered copies was sent.

@@ -26,7 +26,6 @@ inline constexpr Heartbeat waiting_caller_heartbeat = make_tolerant_heartbeat(2s
 /// `relay_rtt` is the typical round trip through one.
 inline Heartbeat get_ringing_callee_heartbeat(bool is_relayed, Duration relay_rtt) {
   constexpr Heartbeat fast_heartbeat = make_tolerant_heartbeat(100ms);
-  constexpr Duration audio_delay_max = 1s;
   constexpr Duration jitter_margin = 100ms;
   // The last heartbeat in transit, the relay's challenge, the bind, the answer and the first frame.
   const Duration timeout = audio_delay_max - relay_rtt * 9 / 4;

@@ -55,7 +55,8 @@ HolePuncher::TargetList HolePuncher::poll_targets(Schedule& schedule, bool has_a
                ? std::max(probe_time_, path_.receive_time) + idle_probe_interval
                : get_retry_time(start_time_, probe_time_);
   };
-  if (!schedule.is_due(get_probe_time())) {
+  if (!(std::exchange(is_probe_urgent_, false) && is_punching) &&
+      !schedule.is_due(get_probe_time())) {
     return {};
   }
   TargetList targets;

@@ -17,6 +17,8 @@ class HolePuncher {
 
   /// Probes for a short time, or until a probe is answered.
   void start_punch(TimePoint now) { start_time_ = now; }
+  /// Makes the next probe of a running punch due at once, because its state is urgent.
+  void expedite_probe() { is_probe_urgent_ = true; }
   TimePoint get_start_time() const { return start_time_; }
 
   /// Sets the address that the other end advertises.
@@ -36,6 +38,7 @@ class HolePuncher {
   Address source_address_;
   TimePoint start_time_ = never;
   TimePoint probe_time_ = never;
+  bool is_probe_urgent_ = false;
   RateLimiter limiter_;
 };
 

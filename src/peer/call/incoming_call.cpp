@@ -12,6 +12,12 @@ constexpr Duration ring_notice_margin = 60ms;
 /// pause of both machines. The caller must be heard within 1 s.
 constexpr Duration fresh_permit_timeout = 700ms;
 
+/// Leaves the error of the estimated dial time as a margin to the 3 s that users allow.
+constexpr Duration distant_ring_delay_max = 2850ms;
+/// The ring precedes the first direct audio by at most this: the quickest answer of a person and
+/// audio_delay_max, less one lost probe.
+constexpr Duration punch_lead_max = 1150ms;
+
 /// The supernode that delivered first is alive, forwards, and has the shortest path.
 FirstRelay choose_first_relay(const call::Invite& invite, const ReturnRoute& route,
                               const overlay::AddressList& attachments) {
@@ -204,6 +210,7 @@ void IncomingCall::update_setup(Schedule& schedule) {
     return;
   }
   if (permits_.has_permit()) {
+    permit_time_ = std::min(permit_time_, now);
     connection->reveal_address(now);
   }
   if (context.active_call == nullptr && is_ring_due(schedule)) {
@@ -241,13 +248,23 @@ bool IncomingCall::expects_prompt_path() const {
   return connection->is_first_relay_reachable() && connection->is_near();
 }
 
+// Only the direct path can be in time for a distant call, and its punch starts at the permit.
+TimePoint IncomingCall::get_ring_deadline() const {
+  const Duration rtt = connection->get_typical_rtt().get_rtt();
+  const TimePoint deadline = dial_time_ + ring_delay_max;
+  // The direct path has half that round trip.
+  return rtt / 2 >= audio_delay_max ? deadline
+                                    : std::clamp(permit_time_ + rtt - punch_lead_max, deadline,
+                                                 dial_time_ + distant_ring_delay_max);
+}
+
 // The user may answer at once and must then be heard, so the ring waits for a media path for as
 // long as its own deadline allows.
 bool IncomingCall::is_ring_due(Schedule& schedule) const {
   return schedule.now < permits_.get_ring_start_limit() && is_fresh(schedule.now) &&
          can_notify_caller(schedule.now) &&
          (expects_prompt_path() || connection->is_ready_for_audio(schedule) ||
-          (schedule.is_due(dial_time_ + ring_delay_max) && !connection->is_refused_by_relays()));
+          (schedule.is_due(get_ring_deadline()) && !connection->is_refused_by_relays()));
 }
 
 // The caller may not have the first reply yet, and would need another round trip to learn the end.

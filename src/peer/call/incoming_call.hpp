@@ -62,6 +62,8 @@ class IncomingCall final : public Call {
   bool can_notify_caller(TimePoint now) const;
   bool expects_prompt_path() const;
   void notify_forwarded_caller(TimePoint now);
+  /// Requires a permit.
+  TimePoint get_ring_deadline() const;
   bool is_ring_due(Schedule& schedule) const;
   void announce_ring(TimePoint now);
 
@@ -76,6 +78,7 @@ class IncomingCall final : public Call {
   /// Waits for its confirmation.
   std::optional<CommandId> answer_command_;
   TimePoint answer_time_;
+  TimePoint permit_time_ = no_deadline;
   /// The log time in an invite that was dated for this session.
   std::optional<Duration> invite_log_time_;
   /// Estimates, which a supernode can shift. It could as well drop the invite.

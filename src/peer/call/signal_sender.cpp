@@ -12,6 +12,8 @@ namespace {
 constexpr Duration held_signal_interval = call::signal_hold_duration * 3 / 5;
 /// The first signal reaches the standbys this much later, so a nearby primary is the only one used.
 constexpr Duration standby_delay = 20ms;
+/// Beyond it, a retransmission would make the ring late.
+constexpr Duration hedged_rtt_min = 500ms;
 constexpr std::uint16_t system_port_max = 1023;
 /// Signals to addresses that the other end has named, and that have never answered. It bounds what
 /// that end can aim at a third party.
@@ -91,7 +93,10 @@ TimePoint SignalSender::get_send_deadline(const Route& route, Duration interval_
   const Duration interval =
       is_held ? held_signal_interval
               : std::min(2 * rtt.get_rtt() + get_hedge_interval(rtt), held_signal_interval);
-  return route.timer.get_retry_time(std::max(interval, interval_min));
+  // A distant caller has no time for that, and the hint may name only one live supernode.
+  const bool is_hedge = route.timer.get_unanswered_count() == 1 && rtt.get_rtt() > hedged_rtt_min;
+  return route.timer.get_retry_time(
+      std::max(is_hedge ? Duration(hedge_interval_min) : interval, interval_min));
 }
 
 void SignalSender::send_signal(Schedule& schedule, Duration interval_min,

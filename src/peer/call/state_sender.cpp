@@ -67,9 +67,19 @@ bool StateSender::can_await_acknowledgement() const {
           state_.local.requested_path && state_.get_remote().requested_path);
 }
 
+// Only the direct path brings the audio of a distant call in time, and it has no time for a hedge.
+bool StateSender::is_answer_urgent(const Path& path) const {
+  return path.id == PathId::direct && paths_.is_distant() && !state_.is_closing() &&
+         state_.local.phase == call::EndState::ANSWERED && !paths_.is_caller() &&
+         state_.get_remote().phase != call::EndState::ANSWERED;
+}
+
 Duration StateSender::get_retry_interval(TimePoint now, const Path& path) const {
   if (!paths_.is_paced(now) || state_.is_closing()) {
     const RttEstimator& rtt = paths_.get_rtt(path);
+    if (is_answer_urgent(path)) {
+      return 2 * other_paths_delay;
+    }
     return can_await_acknowledgement() ? get_retransmit_interval(rtt) : get_hedge_interval(rtt);
   }
   return path.remote.protocol == Protocol::udp ? paced_retry_interval : paced_tcp_retry_interval;
@@ -91,8 +101,9 @@ TimePoint StateSender::get_state_deadline(TimePoint now, const Path& path) const
                                                                        : &path == first_path);
   const Duration delay = can_await_acknowledgement() ? interval : other_paths_delay;
   const bool is_paced = paths_.is_paced(now) && !state_.is_closing() && &path != first_path;
-  return std::max(state_.get_publish_time() + (is_first ? Duration{} : delay),
-                  is_paced ? path.probe_timer.get_send_time() + interval : never);
+  return std::max(
+      state_.get_publish_time() + (is_first || is_answer_urgent(path) ? Duration{} : delay),
+      is_paced ? path.probe_timer.get_send_time() + interval : never);
 }
 
 // Only the owner probes a working relay. The replies keep the other end's NAT mapping.

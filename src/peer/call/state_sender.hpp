@@ -40,6 +40,7 @@ class StateSender {
   TimePoint get_state_deadline(TimePoint now, const Path& path) const;
   /// Returns whether there is time to wait for an acknowledgement before a packet is repeated.
   bool can_await_acknowledgement() const;
+  bool is_answer_urgent(const Path& path) const;
   Duration get_retry_interval(TimePoint now, const Path& path) const;
   TimePoint get_relay_probe_deadline(TimePoint now, const Path& path) const;
   /// `delay` lets a heartbeat serve as the probe.

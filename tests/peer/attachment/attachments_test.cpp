@@ -82,6 +82,23 @@ TEST_F(AttachmentsTest, UpdatesAHintWhoseSupernodesItHasLostOneByOne) {
               testing::Contains(testing::AnyOfArray(client.get_attachments())));
 }
 
+// A caller that finds it only in the index would ring late.
+TEST_F(AttachmentsTest, DistantClientKeepsTwoAttachmentsInItsHint) {
+  add_supernodes(8);
+  network.one_way_delay = 400ms;
+  Machine& client = add_attached_client();
+  const overlay::AddressList attachments = client.get_attachments();
+  for (std::size_t index = 0; index < 2; ++index) {
+    get_machine(attachments.at(index)).peer.reset();
+    network.run_for(1min);
+  }
+  EXPECT_GE(std::ranges::count_if(client.get_attachments(),
+                                  [&](const Address& address) {
+                                    return std::ranges::count(last_fetch_attachments, address) > 0;
+                                  }),
+            2);
+}
+
 TEST_F(AttachmentsTest, WorksWithASingleSupernode) {
   add_supernodes(1);
   Machine& client = add_attached_client();

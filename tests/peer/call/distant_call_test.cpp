@@ -94,9 +94,49 @@ TEST_F(EarlyAnswerTest, CalleeThatIsAsFarFromTheDirectoryNeedsNoWitnesses) {
   EXPECT_TRUE(has_prompt_audio(800ms));
 }
 
-// The direct path could carry it, but the permit takes three round trips, and the punch two more.
-TEST_F(EarlyAnswerTest, ExpectedFailureStrangerFindsTheDirectPathReady) {
-  EXPECT_TRUE(has_prompt_audio(800ms));
+// The permit takes three round trips, and the punch one and a half more.
+TEST_F(EarlyAnswerTest, StrangerFindsTheDirectPathReady) { EXPECT_TRUE(has_prompt_audio(800ms)); }
+
+TEST_F(EarlyAnswerTest, LostAnswerOnTheDirectPathIsRepeatedInTime) {
+  caller.cached_attachments = list_supernodes(3);
+  int lost_count = 0;
+  filter = [&](const Packet& packet) {
+    // The first direct packet after the command is the answer.
+    return callee.command_count == 0 || packet.destination.address != caller.host.address ||
+           packet.source != callee.host.address || lost_count++ > 0;
+  };
+  EXPECT_TRUE(has_prompt_audio(800ms, 2s));
+}
+
+// The caller may have forged the source of its probes.
+TEST_F(EarlyAnswerTest, DirectAddressThatNeverEchoesGetsLittleAudio) {
+  nat_permissions.emplace(callee.host.address, caller.host.address);
+  int audio_count = 0;
+  filter = [&](const Packet& packet) {
+    const bool is_direct =
+        packet.source == callee.host.address && packet.destination.address == caller.host.address;
+    constexpr std::size_t audio_size =
+        call::prefix_size + call::packet_size_min + sizeof(std::uint32_t) + audio_text.size();
+    audio_count += is_direct && packet.datagram.size() == audio_size ? 1 : 0;
+    return !is_direct;
+  };
+  has_prompt_audio(800ms);
+  stream_audio(20s);
+  EXPECT_EQ(audio_count, 25);
+}
+
+TEST_F(CallTest, DistantStrangerRingsInTimeWhenItsOnlyInviteIsLost) {
+  network.one_way_delay = 400ms;
+  sign_in_both();
+  network.run_for(3s);
+  world.index_locations.clear();
+  world.directory_locations[callee.user].supernodes = {get_supernode_address(3)};
+  int invite_count = 0;
+  filter = [&](const Packet& packet) {
+    return !has_type(packet, wire::Family::relay, call::RelayType::signal) || invite_count++ > 0;
+  };
+  dial_callee(caller);
+  EXPECT_TRUE(wait_for_event(callee, EventKind::ringing, 2900ms));
 }
 
 TEST_P(DistantCallTest, HoleIsPunched) {
