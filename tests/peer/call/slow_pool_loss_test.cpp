@@ -40,12 +40,16 @@ INSTANTIATE_TEST_SUITE_P(Links, SlowPoolLossTest,
                          testing::Combine(testing::Values(30, 40, 54), testing::Bool(),
                                           testing::Range(1, 9)));
 
-using VerySlowPoolLossTest = SlowPoolLossFixture;
-
 // The states, signals and handshakes of the search fill such a link.
-TEST_F(VerySlowPoolLossTest, ExpectedFailureCallIsNeverSilentFor10Seconds) {
-  replace_pool(15, true, 2);
-  expect_gaps_below(10s);
+TEST(VerySlowPoolLossTest, ExpectedFailureCallIsNeverSilentFor10Seconds) {
+  struct SlowCall : SlowPoolLossFixture {
+    void TestBody() override {}
+  };
+  for (int seed = 1; seed <= 8; ++seed) {
+    SlowCall call;
+    call.replace_pool(15, true, seed);
+    call.expect_gaps_below(10s);
+  }
 }
 
 }  // namespace
