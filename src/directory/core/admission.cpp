@@ -79,10 +79,11 @@ AdmissionDecision Admission::decide_admission(TimePoint now, const Policy& polic
   const double work = is_resume ? resume_work : password_work;
   // A slot gives priority once.
   const bool has_priority = has_slot && now >= client.admission_expiry;
-  // In a flood most clients get no answer in any case, and refusals would only take the CPU time
-  // of grants. The limit on the socket's queue then bounds the delay.
+  // Refusals take the CPU time of grants: half a grant for a resume, and in a flood all of it. The
+  // limit on the socket's queue then bounds the delay instead (journal/goodput.md).
+  const bool is_refusal_cheap = !is_resume && !controller_.is_flooded(now);
   const bool is_overloaded =
-      (!controller_.is_flooded(now) || log_queue_delay > socket_queue.delay.value_or(0s)) &&
+      (is_refusal_cheap || log_queue_delay > socket_queue.delay.value_or(0s)) &&
       controller_.is_delay_excessive(
           now, has_priority ? Priority::booked_sign_in : Priority::new_sign_in, queue_delay);
   if (!is_overloaded && has_capacity(now, has_priority)) {
@@ -189,8 +190,7 @@ AdmissionDecision Admission::book_slot(TimePoint now, RecentClient& client, bool
       SeededRandom random(hash_integers(client.client_id, now.time_since_epoch().count()));
       return {Verdict::refuse, random.draw_duration(1s, backlog_max)};
     }
-    // A holder that returns among the clients whose sign-ins were dropped would be refused again.
-    const TimePoint start = std::max(now + queue_delay, controller_.get_dropped_backlog_end());
+    const TimePoint start = now + queue_delay;
     const double work = is_resume ? resume_work : password_work;
     const Duration interval =
         from_seconds(1 / limit_rate(booked_share * controller_.get_capacity(now) / work));

@@ -24,9 +24,8 @@ constexpr Duration full_queue_delay = 2 * delay_target;
 /// A burst or a stall is admitted up to this delay, which a limited queue does not reach.
 constexpr Duration burst_delay_max = 2 * full_queue_delay;
 
-/// Of a client that gets no answer. It returns after a back-off of up to about backoff_max.
+/// Of the first attempt of a client that gets no answer.
 constexpr double transmissions_per_attempt = 8;
-constexpr Duration backoff_max = 24s;
 
 }  // namespace
 
@@ -85,14 +84,6 @@ void OverloadController::close_window() {
               .drop_count = decay * history_.drop_count + window.drop_count,
               .probe_drop_count = decay * history_.probe_drop_count + window.probe_drop_count};
   saturation_end_time_ = now + saturation_hold_duration;
-  if (history_.probe_drop_count > history_.work) {
-    // These clients return when their probes are answered, and so need no room among the slots.
-    dropped_backlog_end_ = now;
-    return;
-  }
-  const double dropped_seconds = window.drop_count / transmissions_per_attempt / get_capacity(now);
-  dropped_backlog_end_ = std::min(
-      std::max(dropped_backlog_end_, now) + from_seconds(dropped_seconds), now + backoff_max);
 }
 
 Duration OverloadController::get_recent_delay(TimePoint now, Priority priority) const {
@@ -129,7 +120,7 @@ std::optional<double> OverloadController::find_queue_limit(TimePoint now) const 
   if (!is_saturated(now)) {
     return std::nullopt;
   }
-  return history_.request_count / history_.seconds * to_seconds(full_queue_delay);
+  return history_.request_count / history_.seconds * to_seconds(delay_target);
 }
 
 double OverloadController::get_drop_share(TimePoint now) const {

@@ -58,8 +58,6 @@ class OverloadController {
   /// The share of the recent sign-ins and probes that were dropped. It falls slowly, because
   /// their clients' TCP connections arrive seconds later.
   double get_drop_share(TimePoint now) const;
-  /// When the clients whose sign-ins were dropped will have returned and been served, by estimate.
-  TimePoint get_dropped_backlog_end() const { return dropped_backlog_end_; }
 
  private:
   struct Totals {
@@ -84,7 +82,6 @@ class OverloadController {
 
   std::array<RecentDelay, static_cast<std::size_t>(Priority::booked_sign_in) + 1> recent_delays_;
   TimePoint saturation_end_time_ = TimePoint::min();
-  TimePoint dropped_backlog_end_ = TimePoint::min();
   TimePoint last_request_time_;
   TimePoint window_end_time_;
   Duration window_delay_min_{};
