@@ -55,6 +55,12 @@ AdmissionDecision Admission::decide_admission(TimePoint now, const Policy& polic
   controller_.add_sign_in(
       now, slot || has_cookie ? Priority::booked_sign_in : Priority::new_sign_in,
       {socket_queue.delay ? std::optional(queue_delay) : std::nullopt, socket_queue.drop_count});
+  // Nothing would refuse a copy of this resume either, so it needs no entry, which is a cache miss.
+  if (is_resume && !slot && tier_capacity_ == 0 && log_queue_delay == 0s &&
+      !controller_.is_saturated(now)) {
+    controller_.add_work(resume_work);
+    return {Verdict::admit};
+  }
   RecentClient& client = recent_clients_[client_id % recent_client_count];
   if (client.client_id != client_id) {
     client = {.client_id = client_id};

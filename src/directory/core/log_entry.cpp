@@ -21,6 +21,8 @@ std::optional<proto::Command> parse_protobuf_command(ByteView bytes) {
 
 /// Returns the number of malformed commands.
 std::size_t parse_commands(wire::Reader reader, std::vector<LogCommand>& commands) {
+  constexpr std::size_t typical_command_size = 56;
+  commands.reserve(reader.get_remaining_size() / typical_command_size);
   std::size_t malformed_count = 0;
   while (reader.get_remaining_size() > 0) {
     const auto type_byte = reader.read<std::uint8_t>();

@@ -99,6 +99,9 @@ void Proposer::open_batch(TimePoint now) {
     batch.tick = {(log_time / batch_interval_ + 1) * batch_interval_, batch_interval_};
     batch.due_time += batch.tick->time - log_time;
   }
+  for (PendingRequests& requests : batch.requests) {
+    requests.sign_ins.reserve(sign_in_count_ + sign_in_count_ / 4);
+  }
   waiting_.push_back(std::move(batch));
 }
 
@@ -214,6 +217,7 @@ std::vector<Proposer::DueEntry> Proposer::collect_due_entries(TimePoint now, boo
     }
     Batch& batch = in_flight_.emplace_back(std::move(waiting_.front()));
     waiting_.pop_front();
+    sign_in_count_ = batch.requests.front().sign_ins.size();
     batch.header = {.proposer_id = proposer_id_,
                     .sequence = ++sequence_,
                     .replica_index = static_cast<std::uint8_t>(config_.replica_index)};

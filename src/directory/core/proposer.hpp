@@ -98,6 +98,9 @@ class Proposer {
   void add_request(TimePoint now, ByteView command, std::uint32_t front_end_index,
                    Pending pending) {
     const std::scoped_lock lock(mutex_);
+    if constexpr (std::is_same_v<Pending, PendingAccountRequest>) {
+      load_window_request_count_ += key_exchange_request_count;
+    }
     add_command(now, command).requests[front_end_index].add_request(std::move(pending));
   }
 
@@ -130,6 +133,9 @@ class Proposer {
   DirectoryStatistics get_statistics() const;
 
  private:
+  /// The first request of a password sign-in costs as much more than a resume.
+  static constexpr std::size_t key_exchange_request_count = 5;
+
   struct Batch {
     TimePoint creation_time;
     TimePoint due_time;
@@ -187,6 +193,8 @@ class Proposer {
   TimePoint load_window_start_;
   std::size_t load_window_request_count_ = 0;
   bool is_busy_ = false;
+  /// Of the last batch, for each front end. The next one reserves that many.
+  std::size_t sign_in_count_ = 0;
   RttEstimator commit_latency_;
   WindowedMinimum commit_latency_min_;
 };

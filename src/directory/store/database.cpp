@@ -17,6 +17,8 @@ namespace cedarline::directory {
 namespace {
 
 constexpr double filter_bits_per_key = 10;
+/// Most reads are of keys that no memtable holds. This gives a login time about 10 bits.
+constexpr double memtable_filter_size_ratio = 0.02;
 /// Replicas apply the same log, so they all compact at once, and no quorum hides a busy disk.
 constexpr std::int64_t write_bytes_per_second_per_job = std::int64_t{24} << 20;
 constexpr Duration write_burst_duration = 10ms;
@@ -101,6 +103,8 @@ rocksdb::Options make_database_options(std::size_t cache_size, std::uint32_t thr
   set_table_format(options, rocksdb::NewLRUCache(cache_size));
   // Most of the data is hashes.
   options.compression = rocksdb::kNoCompression;
+  options.memtable_whole_key_filtering = true;
+  options.memtable_prefix_bloom_size_ratio = memtable_filter_size_ratio;
   options.level_compaction_dynamic_level_bytes = true;
   options.max_background_jobs = static_cast<int>(thread_count) + 1;
   options.rate_limiter = std::make_shared<PacingRateLimiter>(
