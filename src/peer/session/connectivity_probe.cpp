@@ -26,6 +26,7 @@ constexpr int cached_directory_probe_factor = 4;
 
 void ConnectivityProbe::start_probing(TimePoint now) {
   round_time_ = std::min(round_time_, now + round_duration);
+  is_directory_alive_ = false;
 }
 
 void ConnectivityProbe::handle_timeout(TimePoint now) {
@@ -84,6 +85,7 @@ bool ConnectivityProbe::is_disconnected() const {
 
 void ConnectivityProbe::handle_answer(TimePoint now, Answer answer) {
   directory_probe_time_ = no_deadline;
+  is_directory_alive_ |= answer == Answer::reaches_directory;
   // The first datagram after a silence most likely means that the link has come up.
   bool is_reconnected = now - round_duration / 2 > std::exchange(silence_start_time_, no_deadline);
   // A minority of the supernodes may be on this device's side of a partition.

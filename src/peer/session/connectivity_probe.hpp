@@ -24,6 +24,11 @@ class ConnectivityProbe : public std::enable_shared_from_this<ConnectivityProbe>
   /// Returns whether nobody has answered for a whole round.
   bool is_disconnected() const;
 
+  /// Returns whether a replica, or a supernode that reaches one, has answered since start_probing.
+  bool is_directory_alive() const { return is_directory_alive_; }
+  /// Returns false if a supernode could have shown that overload explains the silence, and none has.
+  bool may_be_overloaded() const { return is_directory_alive_ || !has_cache_; }
+
   void handle_timeout(TimePoint now);
   TimePoint poll_timeout() const {
     return std::min({round_time_, supernode_probe_time_, directory_probe_time_});
@@ -45,6 +50,7 @@ class ConnectivityProbe : public std::enable_shared_from_this<ConnectivityProbe>
   TimePoint directory_probe_time_ = no_deadline;
   std::uint32_t directory_probe_count_ = 0;
   bool has_cache_ = false;
+  bool is_directory_alive_ = false;
   /// Both since probing started.
   std::uint32_t answer_count_ = 0;
   std::uint32_t round_count_ = 0;

@@ -18,6 +18,11 @@ namespace proto = directory::proto;
 /// The back-off after each consecutive unanswered attempt is uniform up to these bounds. They start
 /// high because an attempt has already tried every path for several seconds.
 constexpr auto backoff_bounds = std::to_array<Duration>({6s, 24s, 30s});
+/// An overloaded replica drops what it cannot grant, and would be idle during such a back-off. So
+/// while overload may be the cause, the bound grows only by this much with each attempt.
+constexpr Duration paced_backoff_increment = 150ms;
+/// One in this many of those attempts also tries TCP and a tunnel.
+constexpr std::uint32_t paced_attempts_per_fallback = 4;
 /// A resume that nobody waits for spreads a large network's attempts over at most this time.
 constexpr Duration background_backoff_max = 4min;
 /// With 200 clients for each supernode, a directory that returns gets 20,000 resumes a second.
@@ -436,9 +441,18 @@ void SignIn::send_request(TimePoint now, DirectoryRequest request) {
   request.attempt_kind = get_attempt_kind();
   request.token = progress_->token;
   request.replica_rotation = progress_->unanswered_attempt_count;
-  start_connectivity_probe(now);
-  if (progress_->unanswered_attempt_count > 0 && now >= progress_->reconnection_expiry) {
-    const auto& probe = progress_->connectivity_probe;
+  const bool follows_silence =
+      progress_->unanswered_attempt_count > 0 && now >= progress_->reconnection_expiry;
+  const bool is_paced = follows_silence && progress_->is_paced &&
+                        progress_->unanswered_attempt_count % paced_attempts_per_fallback != 1;
+  const auto& probe = progress_->connectivity_probe;
+  // Each probe of a supernode costs it a handshake.
+  if (!is_paced || !probe || !probe->is_directory_alive()) {
+    start_connectivity_probe(now);
+  }
+  if (is_paced) {
+    request.schedule = paced_schedule;
+  } else if (follows_silence) {
     request.schedule = probe && probe->is_disconnected()
                            ? TransmissionSchedule(disconnected_schedule)
                            : silence_schedule;
@@ -676,7 +690,13 @@ void SignIn::report_refusal(TimePoint now, const Error& error) {
 Duration SignIn::draw_backoff() {
   const std::size_t index =
       std::min<std::size_t>(progress_->unanswered_attempt_count++, backoff_bounds.size() - 1);
-  Duration bound = backoff_bounds[index];
+  const auto& probe = progress_->connectivity_probe;
+  progress_->is_paced = probe && probe->may_be_overloaded() && !is_in_background();
+  Duration bound = progress_->is_paced
+                       ? std::min<Duration>(progress_->unanswered_attempt_count *
+                                                paced_backoff_increment,
+                                            backoff_bounds.back())
+                       : backoff_bounds[index];
   if (const auto& stored = device_store_.get_record().certificate; stored && is_in_background()) {
     bound = std::clamp(stored->supernode_count * background_backoff_per_supernode, bound,
                        background_backoff_max);

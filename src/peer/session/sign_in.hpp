@@ -121,6 +121,8 @@ class SignIn {
     TimePoint timer;
     DirectoryClient::RequestId request = 0;
     std::uint32_t unanswered_attempt_count = 0;
+    /// The last of those was put down to overload.
+    bool is_paced = false;
     std::optional<std::uint8_t> nearest_replica_index;
     /// Null without Policy::jittered_backoff.
     std::shared_ptr<ConnectivityProbe> connectivity_probe;
