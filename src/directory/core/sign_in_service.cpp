@@ -342,6 +342,10 @@ std::vector<SignInService::GrantedSignIn> SignInService::select_granted(
   std::vector<GrantedSignIn> granted;
   granted.reserve(sign_ins.size());
   const auto lock = context_.state.lock_for_reading();
+  std::vector<UserId> users(sign_ins.size());
+  std::ranges::transform(sign_ins, users.begin(),
+                         [](const PendingSignIn& sign_in) { return sign_in.session.user; });
+  context_.state.get_sessions().prefetch_rows(users);
   const auto date = context_.state.get_clock().find_exact_date(now);
   for (PendingSignIn& sign_in : sign_ins) {
     if (sign_in.new_device_id && !date) {
@@ -439,9 +443,12 @@ void SignInService::send_grants(std::span<const GrantedSignIn> granted) {
     ++(grant.device ? context_.statistics.password_sign_in_count
                     : context_.statistics.resume_count);
     context_.sender.send_grant(sign_in->requester, grant);
+  }
+  // In a loop of their own, these cache misses overlap.
+  for (const GrantedSignIn& grant : granted) {
     // A supernode that tunnels the request could otherwise guess without the account's limit.
-    if (!sign_in->requester.tunnel_route) {
-      guess_limiter_.add_sign_in(row.user, sign_in->requester.source.address.ip);
+    if (const Requester& requester = grant.sign_in->requester; !requester.tunnel_route) {
+      guess_limiter_.add_sign_in(grant.row.user, requester.source.address.ip);
     }
   }
 }
