@@ -61,6 +61,9 @@ void ConnectivityProbe::handle_timeout(TimePoint now) {
   directory_probe_time_ = now + (has_cache_ ? cached_directory_probe_factor : 1) *
                                     (directory_probe_interval_min +
                                      directory_probe_interval_growth * round_count_ * round_count_);
+  if (std::exchange(skips_directory_probe_, false)) {
+    return;
+  }
   const std::size_t replica_count = client_.get_replica_count();
   const std::uint32_t index = directory_probe_count_++;
   client_.probe_replica(

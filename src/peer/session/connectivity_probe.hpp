@@ -21,12 +21,16 @@ class ConnectivityProbe : public std::enable_shared_from_this<ConnectivityProbe>
   /// Starts to probe once a request that is sent now has been unanswered for a round.
   void start_probing(TimePoint now);
 
+  /// Omits the next probe of a replica, because the request's own datagrams stand for it.
+  void skip_directory_probe() { skips_directory_probe_ = true; }
+
   /// Returns whether nobody has answered for a whole round.
   bool is_disconnected() const;
 
   /// Returns whether a replica, or a supernode that reaches one, has answered since start_probing.
   bool is_directory_alive() const { return is_directory_alive_; }
-  /// Returns false if a supernode could have shown that overload explains the silence, and none has.
+  /// Returns false if a supernode could have shown that overload explains the silence, and none
+  /// has.
   bool may_be_overloaded() const { return is_directory_alive_ || !has_cache_; }
 
   void handle_timeout(TimePoint now);
@@ -50,6 +54,7 @@ class ConnectivityProbe : public std::enable_shared_from_this<ConnectivityProbe>
   TimePoint directory_probe_time_ = no_deadline;
   std::uint32_t directory_probe_count_ = 0;
   bool has_cache_ = false;
+  bool skips_directory_probe_ = false;
   bool is_directory_alive_ = false;
   /// Both since probing started.
   std::uint32_t answer_count_ = 0;

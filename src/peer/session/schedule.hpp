@@ -71,8 +71,8 @@ inline constexpr auto silence_schedule = std::to_array<TransmissionStep>({
     {},
 });
 
-/// For a sign-in that an overloaded replica may have dropped. Such attempts follow each other, so the
-/// replica's queue stays filled until the last client is granted.
+/// For a sign-in that an overloaded replica may have dropped. Such attempts follow each other, so
+/// the replica's queue stays filled until the last client is granted.
 inline constexpr auto paced_schedule = std::to_array<TransmissionStep>({{2250ms}, {}});
 
 /// For a sign-in while nobody answers: connectivity probes then take the rest of its datagrams.

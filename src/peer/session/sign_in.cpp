@@ -19,8 +19,9 @@ namespace proto = directory::proto;
 /// high because an attempt has already tried every path for several seconds.
 constexpr auto backoff_bounds = std::to_array<Duration>({6s, 24s, 30s});
 /// An overloaded replica drops what it cannot grant, and would be idle during such a back-off. So
-/// while overload may be the cause, the bound grows only by this much with each attempt.
-constexpr Duration paced_backoff_increment = 150ms;
+/// while overload may be the cause, the first attempts follow each other closely.
+constexpr Duration paced_backoff_bound = 500ms;
+constexpr std::uint32_t paced_attempt_count_max = 11;
 /// One in this many of those attempts also tries TCP and a tunnel.
 constexpr std::uint32_t paced_attempts_per_fallback = 4;
 /// A resume that nobody waits for spreads a large network's attempts over at most this time.
@@ -450,6 +451,9 @@ void SignIn::send_request(TimePoint now, DirectoryRequest request) {
   if (!is_paced || !probe || !probe->is_directory_alive()) {
     start_connectivity_probe(now);
   }
+  if (probe && follows_silence && progress_->is_paced) {
+    probe->skip_directory_probe();
+  }
   if (is_paced) {
     request.schedule = paced_schedule;
   } else if (follows_silence) {
@@ -691,12 +695,9 @@ Duration SignIn::draw_backoff() {
   const std::size_t index =
       std::min<std::size_t>(progress_->unanswered_attempt_count++, backoff_bounds.size() - 1);
   const auto& probe = progress_->connectivity_probe;
-  progress_->is_paced = probe && probe->may_be_overloaded() && !is_in_background();
-  Duration bound = progress_->is_paced
-                       ? std::min<Duration>(progress_->unanswered_attempt_count *
-                                                paced_backoff_increment,
-                                            backoff_bounds.back())
-                       : backoff_bounds[index];
+  progress_->is_paced = probe && probe->may_be_overloaded() && !is_in_background() &&
+                        progress_->unanswered_attempt_count <= paced_attempt_count_max;
+  Duration bound = progress_->is_paced ? paced_backoff_bound : backoff_bounds[index];
   if (const auto& stored = device_store_.get_record().certificate; stored && is_in_background()) {
     bound = std::clamp(stored->supernode_count * background_backoff_per_supernode, bound,
                        background_backoff_max);

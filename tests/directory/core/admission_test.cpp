@@ -148,7 +148,7 @@ TEST_F(AdmissionTest, SocketQueueDelayShedsSignInsButNotPermits) {
             ErrorCode::outcome_unknown);
 }
 
-TEST_F(AdmissionTest, SaturatedReplicaRefusesAResumeWithoutACookie) {
+TEST_F(AdmissionTest, SaturatedReplicaGrantsEveryResumeThatItReads) {
   cluster.set_sign_in_capacity(0);
   directory::Directory& replica = *cluster.replicas[0].directory;
   replica.set_queue_delay(1s);
@@ -163,8 +163,8 @@ TEST_F(AdmissionTest, SaturatedReplicaRefusesAResumeWithoutACookie) {
   }
   network.run_for(1s);
   EXPECT_EQ(replica.get_statistics().cookie_count, previous.cookie_count);
-  EXPECT_GE(replica.get_statistics().overload_refusal_count,
-            previous.overload_refusal_count + user_count / 10);
+  EXPECT_EQ(replica.get_statistics().overload_refusal_count, 0);
+  EXPECT_GE(replica.get_statistics().resume_count, previous.resume_count + user_count / 10);
 }
 
 TEST_F(AdmissionTest, QueueOfListReadsDoesNotLowerTheSignInRateBelowTheirWork) {

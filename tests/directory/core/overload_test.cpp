@@ -14,13 +14,15 @@ namespace {
 
 constexpr double capacity = 1000;
 constexpr Duration grant_duration = 1ms;
+constexpr int password_work = 6;
 constexpr Duration refusal_duration = 450us;
 constexpr Duration drop_duration = 200us;
 constexpr Duration attempt_duration = 4500ms;
 constexpr auto first_attempt_offsets =
     std::to_array<Duration>({0ms, 220ms, 340ms, 590ms, 990ms, 1690ms, 2590ms, 3590ms});
 constexpr auto later_attempt_offsets = std::to_array<Duration>({0ms, 600ms, 1600ms, 3400ms});
-constexpr auto backoff_bounds = std::to_array<Duration>({6s, 24s, 30s});
+constexpr auto paced_attempt_offsets = std::to_array<Duration>({0ms, 2250ms});
+constexpr std::size_t paced_attempt_count_max = 11;
 
 class OverloadTest : public testing::Test, private ReplicatedLog {
  protected:
@@ -82,13 +84,16 @@ class OverloadTest : public testing::Test, private ReplicatedLog {
 
   void run_step(std::size_t index) {
     Client& client = clients[index];
-    const auto offsets = client.unanswered_count == 0
-                             ? std::span<const Duration>(first_attempt_offsets)
-                             : later_attempt_offsets;
+    std::span<const Duration> offsets = later_attempt_offsets;
+    if (client.unanswered_count == 0) {
+      offsets = first_attempt_offsets;
+    } else if (client.unanswered_count <= paced_attempt_count_max &&
+               client.unanswered_count % 4 != 1) {
+      offsets = paced_attempt_offsets;
+    }
     if (client.step == offsets.size()) {
       ++unanswered_attempt_count;
-      const Duration bound =
-          backoff_bounds[std::min(client.unanswered_count++, backoff_bounds.size() - 1)];
+      const Duration bound = ++client.unanswered_count <= paced_attempt_count_max ? 500ms : 30s;
       start_attempt(index, is_open_loop ? no_deadline : now + random.draw_duration(0s, bound));
       return;
     }
@@ -112,14 +117,15 @@ class OverloadTest : public testing::Test, private ReplicatedLog {
         now, policy,
         {.client_id = index + 1,
          .token = datagram.token,
-         .is_resume = true,
+         .has_cookie = !is_resume,
+         .is_resume = is_resume,
          .socket_queue = {now - datagram.arrival_time, datagram.drop_count}});
     if (decision.verdict == AdmissionDecision::Verdict::drop) {
       now += drop_duration;
       return;
     }
     const bool is_granted = decision.verdict == AdmissionDecision::Verdict::admit;
-    now += is_granted ? grant_duration : refusal_duration;
+    now += is_granted ? grant_duration * (is_resume ? 1 : password_work) : refusal_duration;
     ++(is_granted ? grant_count : refusal_count);
     if (is_granted || is_open_loop) {
       set_timer(index, no_deadline);
@@ -133,6 +139,7 @@ class OverloadTest : public testing::Test, private ReplicatedLog {
 
   /// Clients make one attempt each, as those of `cedarline load` do.
   bool is_open_loop = false;
+  bool is_resume = true;
   double buffer_size = 6500;
   int grant_count = 0;
   int refusal_count = 0;
@@ -152,9 +159,13 @@ class OverloadTest : public testing::Test, private ReplicatedLog {
   void append_entry(Bytes /*entry*/) override {}
 };
 
-// Dropping the excess alone gives 69%, and booking slots before the dropped clients return 62%.
+// Clients that back off for up to 30 s from their first attempt on give 70%.
 TEST_F(OverloadTest, TenfoldFloodKeepsMostOfTheCapacityUntilTheLastGrant) {
-  EXPECT_GT(measure_goodput(10, 5s), 0.75);
+  EXPECT_GT(measure_goodput(10, 5s), 0.9);
+}
+
+TEST_F(OverloadTest, SmallExcessKeepsMostOfTheCapacityUntilTheLastGrant) {
+  EXPECT_GT(measure_goodput(1.5, 20s), 0.9);
 }
 
 TEST_F(OverloadTest, FloodThatCannotBeRefusedLeavesTheCapacityToGrants) {
@@ -169,19 +180,19 @@ TEST_F(OverloadTest, ExpectedFailureFloodDelaysNoTcpConnection) {
   EXPECT_EQ(core.admission.get_receive_limits(now).accept_interval, 0s);
 }
 
-TEST_F(OverloadTest, ExcessThatCanBeRefusedIsAnsweredWhateverTheBufferSize) {
+TEST_F(OverloadTest, ExcessOfPasswordSignInsIsAnsweredWhateverTheBufferSize) {
   is_open_loop = true;
+  is_resume = false;
   for (const double size : {6500, 10}) {
     buffer_size = size;
     now += 1min;
-    measure_goodput(1.4, 8s);
+    measure_goodput(1.4 / password_work, 8s);
   }
   EXPECT_EQ(unanswered_attempt_count, 0);
   EXPECT_GT(refusal_count, 0);
 }
 
-// journal/bug-K26.md
-TEST_F(OverloadTest, ExpectedFailureExcessLoadCostsNoGrants) {
+TEST_F(OverloadTest, ExcessLoadCostsNoGrants) {
   is_open_loop = true;
   measure_goodput(1.5, 10s);
   EXPECT_GT(grant_count, 9 * capacity);

@@ -217,6 +217,21 @@ TEST(FailoverTest, ConnectedDeviceKeepsItsBackoffWhileTheDirectoryIsSilent) {
   EXPECT_LE(datagram_count, 7 * (device.attempt_count + 1));
 }
 
+TEST(FailoverTest, DeviceThatAnOverloadedDirectoryDropsReturnsWithinSeconds) {
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+    DistantWorld world(seed);
+    SessionDevice& device = world.add_signed_in_device("ann");
+    add_cached_supernode(world, device);
+    world.network.filter = [&](const Packet& packet) {
+      return !world.cluster.is_replica(packet.destination.address);
+    };
+    device.restart_process();
+    world.network.run_for(10s + static_cast<int>(seed) * 4s);
+    world.network.filter = nullptr;
+    EXPECT_TRUE(device.wait_until_signed_in(3500ms)) << "seed " << seed;
+  }
+}
+
 /// Lengthens the round trip to every replica but the last.
 void delay_other_replicas(DistantWorld& world, Duration delay) {
   world.network.filter = [&world, delay](Packet& packet) {
