@@ -695,9 +695,14 @@ Duration SignIn::draw_backoff() {
   const std::size_t index =
       std::min<std::size_t>(progress_->unanswered_attempt_count++, backoff_bounds.size() - 1);
   const auto& probe = progress_->connectivity_probe;
-  progress_->is_paced = probe && probe->may_be_overloaded() && !is_in_background() &&
-                        progress_->unanswered_attempt_count <= paced_attempt_count_max;
+  const bool may_be_overloaded = probe && probe->may_be_overloaded() && !is_in_background();
+  progress_->is_paced =
+      may_be_overloaded && progress_->unanswered_attempt_count <= paced_attempt_count_max;
   Duration bound = progress_->is_paced ? paced_backoff_bound : backoff_bounds[index];
+  if (may_be_overloaded) {
+    // Without the lower half, the later back-offs make up for the paced attempts.
+    return context_.random.draw_duration(bound / 2, bound);
+  }
   if (const auto& stored = device_store_.get_record().certificate; stored && is_in_background()) {
     bound = std::clamp(stored->supernode_count * background_backoff_per_supernode, bound,
                        background_backoff_max);
