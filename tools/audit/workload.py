@@ -20,8 +20,8 @@ PIPELINED_CHANGE_COUNTS = (1, 1, 1, 1, 1, 1, 4, 4, 40)
 MEAN_ACTION_INTERVAL = 0.15
 # A device without the session takes it over about every 10 s; each login costs one Argon2id hash.
 TAKEOVER_PROBABILITY = 0.015
-# On both sides of the lifetime of a ring permit (2 s) and of a request (4.5 s).
-PAUSE_DURATIONS = (0.3, 1.5, 2.5, 6.0)
+# On both sides of the lifetime of a ring permit (3 s) and of a request (4.5 s).
+PAUSE_DURATIONS = (0.3, 1.5, 3.5, 6.0)
 
 
 @dataclass
