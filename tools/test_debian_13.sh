@@ -1,6 +1,7 @@
 #!/bin/bash
 # As root on Debian 12: runs `make test` in a Debian 13 root, and then moves a running directory
 # into that root, one replica at a time. The argument is the root's directory, which is reused.
+# MAKEFLAGS passes variables to make, such as JOBS=24.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 root_directory=$(realpath --canonicalize-missing "${1:-build/debian-13}")
@@ -24,8 +25,11 @@ for directory in /dev /proc /sys /tmp; do
   mount --rbind $directory "$root_directory$directory"
 done
 
+status=0
 # Some tests create user namespaces, which Linux forbids under chroot.
 unshare --mount env --ignore-environment PATH=/usr/sbin:/usr/bin HOME=/root LANG=C.UTF-8 \
+  MAKEFLAGS="${MAKEFLAGS:-}" \
   sh -ec 'cd "$1" && pivot_root . mnt && umount --lazy /mnt && exec make --directory "$2" test' \
-  sh "$root_directory" "$PWD"
+  sh "$root_directory" "$PWD" || status=$?
 CEDARLINE_DEBIAN_13_ROOT=$root_directory /usr/bin/python3 -m pytest tests/e2e/check_host_upgrade.py
+exit $status
