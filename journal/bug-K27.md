@@ -40,3 +40,18 @@ fix. The first is still expected to fail for the key file.
 
 **Cost.** One byte in the reply to `status`. Before any rotation, a seed that is damaged along with `network.toml` goes unnoticed:
 that replica answers no client, and reports only that it needs both files.
+
+## Outcome
+
+Each of the six files now has a checksummed copy beside it (`replica/file_repair.cpp`). The earlier prototypes failed because they could not tell damage from an edit, and copied only at a start.
+
+| Problem of a prototype | Answer |
+|---|---|
+| A mistyped key was ignored | Only a media error, an empty file, 16 zero bytes in a row, or other contents with the same `st_ctim` count as damage. UTF-16 has no such run. `st_mtim` would not do: `tar` sets it, to whole seconds |
+| The copy was older than a rotation | A reload writes it before the keys take effect. A replica that loses an unloaded step has merely missed that step |
+| The certificates stayed uncovered | The original is rewritten, so etcd reads it too |
+
+The secrets are now in a second file of mode 0600, in the same directory. Still left to the operator: damage before the first start, a flipped bit after `chmod` or a move
+to another disk until the next start or reload has renewed the copy, and a file together with its copy.
+
+`test_replica_with_damaged_files_needs_no_operator` failed before the fix. `FileRepairTest` alters the copy to show a difference without a write; no test flips a bit on a device, or injects EIO here.

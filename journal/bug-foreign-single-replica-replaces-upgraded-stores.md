@@ -30,3 +30,13 @@ failed, because they expect the wait and its message. No lost write was seen. It
   to check an exception.
 
 The wait loses no write, names the replica, and follows an operator's error.
+
+## Outcome
+
+The foreign replica now gives way itself, so no acceptance is invented. If its count is 1 and a majority of its addresses has another network's keys, it stops its member and
+withholds its disk, as a foreign replica without a network id always did. That costs nothing: with a count of 1 and several addresses, it serves no client.
+
+My first version still waited. The withheld replica found its own history newer than the plan's, and never accepted. It now leaves that check to the replicas with the plan's keys.
+
+The expected failure is an ordinary test, beside `ReplicaThatIsBehindKeepsEveryWriteBesideAForeignSingleReplica`. `RunningForeignSingleReplicaReplacesNoStore` expects the wait only while one sound replica runs.
+This ran only in the simulated tier.

@@ -24,3 +24,15 @@ before the fix, and the tester's script passes in those variants.
 The command that restores the last of a majority now puts its [signed history](signed-history.md#when-a-restore-takes-effect) in force, and each earlier one
 says that it has only staged it. If the two participants form first, they are fenced once that replica starts, and the operator restores the rest.
 `test_restore_of_a_majority_with_a_late_replica_is_not_undone` shows that. The expected failure stays for the time before that replica starts.
+
+Two ways to close that time were built.
+
+| Design | Result |
+|---|---|
+| A formation waits if the restored and the silent replicas together are a majority ("Try waiting whenever the silent replicas could complete a restore") | The expected failure passed, and `OneRestoredDiskCountsAsEmpty` failed: one mistaken restore beside an absent replica stopped the directory. Reverted |
+| The ledger records each staged `runtime_dir`, and the last command writes the history into each (chosen) | The end-to-end test now sees `fenced` before the late replica starts; it saw `serving` before. Nothing else changes |
+
+The second cannot reach a replica on another host, to which the key and the ledger were carried. The command then says to start its own replica first. The runbook's `--history` has no such gap.
+An unsigned restore keeps it too, which is what the expected failure shows.
+
+`status` and `DirectoryBlocked` now say when every replica with a leader is fenced. They give no command, because `recover` refuses a quorum.

@@ -25,3 +25,4 @@ The filter also made RocksDB rewrite every file monthly, as a model, as a tester
 ## Outcome
 
 [Page checksums](page-checksums.md) replaced this probabilistic check.
+Files of version 0.2 get them [at the first open](migration.md), which also checks the digest.

@@ -76,7 +76,19 @@ All ran on an AMD EPYC with 32 cores and a load average of 60 to 250 from other 
 | 6 | From 2.4 s, median 2.9 s, and **44.8 s** once | 1.9 to 3.2 s |
 
 That run's logs were not kept. The shared disk then took up to 2 s for a sync. A repetition took 16 s on its fourth restart, of which opening the stores took 8.5 s and
-restoring the seed 5.7 s. So the 10 s hold only with working disks, and were measured only with 2,000 accounts.
+restoring the seed 5.7 s. [Slow syncs reproduce it](slow-disks.md). So the 10 s hold only with working disks, and were measured only with 2,000 accounts.
+
+### With the data in memory
+
+The same machine, on six cores shared with builds, at a load of 50 to 110. No run lost a write.
+
+| Run | Result |
+|---|---|
+| The audit, seed 1, at 3, 4, 5 and 6 | Passed |
+| The audit, fresh seeds: 102 and 107 at 3, 101 and 106 at 4, 104 and 108 at 5, 103 and 105 at 6 | Seven passed. In 101, [an older login won](login-order.md#two-late-challenges) under delays of seconds |
+| The disk-fault sweep, seeds 1 to 8 and 5,001 to 5,008, at each count | All 64 passed |
+| `test_random_procedures.py`, seeds 0 and 7,001, with the counts `3 4 1`, `4 6 3`, `5 6 4` and `6 5 4` | All 8 passed |
+| Seeded schedules and procedures at each count, default seeds and 300,000 to 300,059 | Passed. On the second range, all served within 5.8 s, and within 3.2 s without one host |
 
 ## Commit latency
 

@@ -75,3 +75,17 @@ Over 5 a second refused every user at that address. Checking the password first,
 be no limit at all. Now an exhausted address lowers each account's allowance from it, from 10 and one per 30 s to 3 and
 one per 5 minutes. The price is that one address may try a few passwords on any number of accounts, bounded only by
 admission and by an Argon2id for each guess: a first wrong guess cannot be told from a user's first right one.
+
+## Two late challenges
+
+The audit at four replicas, seed 101, saw a login displace one that was given 1.0 s later. The fault `delay_packets` held packets for up to 6 s meanwhile. The record has no challenges, so I
+inferred that both had been late, and `OlderLoginLosesAlthoughItsFirstChallengesAreAllLate` failed in that way. The promise allows this outcome, but the audit's rule of 1 s does not.
+
+| Option | Verdict |
+|---|---|
+| Widen the audit's rule during that fault | It would match the promise, but check less |
+| Always fetch challenges until one is fast | At a steady round trip of 1.2 s, nobody would sign in within the first attempt |
+| Fetch up to eight more while the stored login lies within the interval (chosen) | Only a login within one slow round trip of another pays. The request states its error, and the challenge has a flag: 2 bytes more padding |
+
+This narrows the case. A login with two late challenges that commits *first* still has a late date, and can get a newer one refused; so can a delay that outlasts ten challenges. No rule can exclude
+that without refusing slow links, since a late request looks like a late reply. The audit can therefore still fail on a correct run. That happened in none of the other runs.

@@ -52,3 +52,9 @@ Version 0.2 delivered about 40% over UDP and 28% over TCP at 27 kbit/s.
 
 Up to 120 ms of delay, and narrowband sound. Calls that had room lose quality so that others continue. A return to the full rate that fails can lose a second of speech, once a minute.
 The receiver of the low rate notices a dead path after 2.3 s. Behind a full uplink, a dead standby can stay for 40 s.
+
+## The encoder kept its bandwidth
+
+`Codec.FollowsTheRateInBothDirections` failed on Debian 13. After a fall from 60 to 20 bytes, SILK stayed in wideband throughout a steady tone, and muted frames: 8 of 15 sampled ones had under
+40% of the amplitude with libopus 1.5.2, and 1 with 1.3.1. A lower `OPUS_SET_MAX_BANDWIDTH`, or another `OPUS_SET_SIGNAL`, changed nothing. After `OPUS_RESET_STATE`, each had 94% or more in both versions.
+The reset's one discontinuity was not listened to.

@@ -16,5 +16,4 @@ Both random mechanisms are deleted, with their 16 KiB for each flush and their f
 **Test.** `StalePageTest.NoStaleRangeGivesAnOutdatedValue` tries stale ranges from a few sectors up to the whole file, with equal block boundaries in both files.
 
 **Cost.** 0.1% of the store's size, on disk and in memory. A read that misses the block cache checksums and copies the pages of its block, usually two; that was not measured.
-Files of earlier versions keep their random boundaries, and get a trailer when a compaction rewrites them. Converting them at the open would rewrite the whole store during the upgrade's outage.
-`ExpectedFailureStaleBlockOfAFileWithoutPageChecksumsIsDetected` shows such a file with equal boundaries.
+Files of earlier versions at first got a trailer only when a compaction rewrote them, to keep the upgrade short. They are now [converted at open](migration.md).
