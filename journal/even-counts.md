@@ -80,7 +80,7 @@ restoring the seed 5.7 s. [Slow syncs reproduce it](slow-disks.md). So the 10 s 
 
 ### With the data in memory
 
-The same machine, on six cores shared with builds, at a load of 50 to 110. No run lost a write.
+The same machine, on six cores shared with builds, at a load of 50 to 110. No run lost a write. Seeds 1 and 101 to 104 of the audit ran on d3a7b77e, and the others on c314aaa4 or just before; the other runs on the code of f65dfc84.
 
 | Run | Result |
 |---|---|

@@ -11,12 +11,12 @@
 | 0 | 2.8 s | |
 | 0.1 s | 8.9 s | |
 | 0.25 s | 19.8 s | 20.6 s |
-| 0.5 s | No leader in the first generation's 60 s, and no lasting one in the second. Not within 150 s | One leader after 27 s, and the first replica serves after 32 s. The followers then lag in turns, so not within 75 s |
+| 0.5 s | No lasting leader in two generations, the first of which reached term 42. Not within 150 s | One leader after 27 s, and the first replica serves after 32 s. The followers then lag in turns, so not within 75 s |
 | 1 s | Not within 150 s | A leader after 55 s, but each read through the log exceeds its timeout of 2 s |
 
 There are two causes, and either fits the 44.8 s; which one it was stays unknown.
 
-- A restart makes 60 to 70 syncs in sequence: 9 to open the store, 15 in `etcdctl snapshot restore`, 10 to install its files, and the rest in etcd's start and the first commits.
+- A restart makes 60 to 70 syncs in sequence: 8 to open the store, 14 in `etcdctl snapshot restore`, 10 to install its files, and the rest in etcd's start and the first commits.
   Only those 10 are ours to merge, so that was not tried.
 - A vote waits for the voter's sync. Above the election timeout of 0.3 s, each candidate gave up first.
 
