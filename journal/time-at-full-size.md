@@ -101,7 +101,7 @@ Two rehearsals on ten client machines saturated them too. With a warm-up of 70 s
 
 The same machines, seed 5302, `--warm-up 340s`, with the cold standbys and the first changes to outages. 90% of the clients restart in 10 s, and return within 50 s. [Report](results/consumer-flash-5302.json).
 
-**The run is invalid, and the network never recovered.** From 45 s on no machine had idle time, workers lagged by up to 96 s, and one machine's share ended early. 92% of the calls failed. No replaced session won, and no write that was read back was lost.
+**The run is invalid, and the network never recovered.** From 45 s on no machine had idle time, workers lagged by up to 96 s, and one machine's workers did not exit in time. 92% of the calls failed. No replaced session won, and no write that was read back was lost.
 
 | | Before | 60 s | 120 s | 180 s |
 |---|---|---|---|---|
