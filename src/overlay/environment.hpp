@@ -148,9 +148,11 @@ struct Environment {
   /// Set by the simulator, whose supernodes share the memory of equal presence records.
   presence::RecordPool* record_pool = nullptr;
 
-  Environment replace_outputs(Transport& new_transport, Observer& new_observer) const {
-    return {new_transport,           random,     suite, state_store, password_hasher, new_observer,
-            drops_forwarded_traffic, record_pool};
+  Environment replace_services(Transport& new_transport, const crypto::Suite& new_suite,
+                               Observer& new_observer) const {
+    return {
+        new_transport,           random,     new_suite, state_store, password_hasher, new_observer,
+        drops_forwarded_traffic, record_pool};
   }
 };
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "crypto/memoizing_suite.hpp"
 #include "link/link_table.hpp"
 #include "link/uplink_scheduler.hpp"
 #include "peer/attachment/attachments.hpp"
@@ -24,6 +25,9 @@
 namespace cedarline::peer {
 namespace {
 
+/// 128 KiB at a supernode or witness. A client rarely sees one signature twice.
+constexpr std::size_t memoized_signatures_max = 4096;
+
 std::unique_ptr<link::UplinkScheduler> create_uplink(const overlay::PeerConfig& config,
                                                      Transport& transport) {
   if (config.supernode.mode == overlay::SupernodeMode::never) {
@@ -43,21 +47,23 @@ struct Peer::Components final : overlay::Listener,
         own_config(load_updatable_config(initial_config, environment)),
         config(own_config ? *own_config : initial_config),
         uplink(create_uplink(config, environment.transport)),
+        suite(environment.suite),
         keys(crypto::generate_session_keys(environment.suite, environment.random)),
         links({.transport = uplink ? *uplink : environment.transport,
                .random = environment.random,
-               .suite = environment.suite,
+               .suite = suite,
                .exchange_keys = keys.exchange,
                .ticket_keys = config.network.ticket_keys,
                .drops = drops,
                .accepts_links = config.supernode.mode != overlay::SupernodeMode::never}),
-        context{environment.replace_outputs(uplink ? *uplink : environment.transport, *this),
-                config,
-                keys,
-                links,
-                *this,
-                drops,
-                uplink.get()},
+        context{
+            environment.replace_services(uplink ? *uplink : environment.transport, suite, *this),
+            config,
+            keys,
+            links,
+            *this,
+            drops,
+            uplink.get()},
         session(context, [this](std::size_t count) { return attachments.sample_tunnels(count); }),
         attachments(context, session),
         witnesses(context, attachments),
@@ -115,6 +121,9 @@ struct Peer::Components final : overlay::Listener,
   }
 
   void handle_event(const Event& event) override {
+    if (event.kind == EventKind::role_changed) {
+      suite.set_slot_count(event.role == Role::client ? 0 : memoized_signatures_max);
+    }
     commands.handle_event(event);
     ForwardingObserver::handle_event(event);
   }
@@ -213,6 +222,7 @@ struct Peer::Components final : overlay::Listener,
   const overlay::PeerConfig& config;
   /// Null when the owner refuses the supernode role.
   std::unique_ptr<link::UplinkScheduler> uplink;
+  crypto::MemoizingSuite suite;
   crypto::SessionKeys keys;
   DropCounters drops;
   /// Of the current UDP datagram.
