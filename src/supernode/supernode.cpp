@@ -423,7 +423,7 @@ void Supernode::update_service(TimePoint now) {
 // Any account can gossip false loads, so this supernode's own must agree.
 bool Supernode::evaluate_surplus(TimePoint now) {
   return election_.evaluate_surplus(now, gossip_.compute_mean_load(), get_pool_size(now)) &&
-         gossip_.get_own_load().value_or(PoolLoad{}).slot_load < 1;
+         gossip_.get_own_load().value_or(PoolLoad{}).slot_load < surplus_demand;
 }
 
 bool Supernode::is_gossip_due(TimePoint now) const {

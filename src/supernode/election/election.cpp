@@ -58,8 +58,6 @@ constexpr double any_uplink_shortage_seconds = 20;
 
 // Demotion
 
-/// 170 primary clients per supernode. The gap to the target keeps the pool from oscillating.
-constexpr double surplus_demand = 0.85;
 constexpr double demand_after_demotion_max = 0.95;
 /// Longer than the dip between a storm's shutdowns and its first restarts.
 constexpr Duration surplus_duration_min = 60s;

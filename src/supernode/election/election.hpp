@@ -11,6 +11,9 @@ namespace cedarline::supernode {
 /// Every client can then have its standbys, even after one supernode fails.
 inline constexpr std::size_t pool_size_min = attachments_max + 1;
 
+/// 170 primary clients per supernode. The gap to the target keeps the pool from oscillating.
+inline constexpr double surplus_demand = 0.85;
+
 /// Returns the least uplink that is worth a supernode: 160 kbit/s, or what the index needs if the
 /// rest of the pool is much faster.
 constexpr std::uint32_t compute_serving_kbps_min(std::uint32_t pool_uplink_kbps) {
