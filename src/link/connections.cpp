@@ -141,7 +141,7 @@ void Connections::handle_unanswered_request(TimePoint now, Link& link) {
   }
 }
 
-bool Connections::prepare_to_send(TimePoint now, Link& link) {
+bool Connections::prepare_to_send(TimePoint now, Link& link, const Preview& preview) {
   if (link.is_initiator && now - link.initiator.send_time >= get_idle_timeout(link) - 1s) {
     links_.reset_link(link);  // The responder may have forgotten it.
   }
@@ -156,14 +156,16 @@ bool Connections::prepare_to_send(TimePoint now, Link& link) {
     return true;
   }
   if (link.hello_count == 0 || now - link.initiator.send_time >= hello_interval_min) {
-    send_hello(now, link);
+    send_hello(now, link, preview);
   }
   return false;
 }
 
-void Connections::send_hello(TimePoint now, Link& link) {
+void Connections::send_hello(TimePoint now, Link& link, const Preview& preview) {
   wire::Writer hello;
   write_prefix(hello, DatagramType::hello, link.connection_id);
+  hello.write(static_cast<std::uint8_t>(preview.payload.size()), preview.channel)
+      .write_bytes(preview.payload);
   hello.pad_to(cookie_datagram_size);
   for (const Protocol protocol : protocol_selector_.select_protocols(
            now, ServerKind::supernode, protocol_selector_.get_preferred_protocol(),
@@ -274,7 +276,7 @@ void Connections::handle_datagram(TimePoint now, const Endpoint& source, ByteVie
   reader.read_bytes(wire::header_size - sizeof(DatagramType));
   const auto type = reader.read<DatagramType>();
   const auto connection_id = reader.read<ConnectionId>();
-  if (!reader.is_valid() || type > DatagramType::ticket_rejected) {
+  if (!reader.is_valid() || type > DatagramType::early_response) {
     ++dependencies_.drops.malformed;
   } else if (type == DatagramType::hello || type == DatagramType::open ||
              type == DatagramType::to_responder || type == DatagramType::ping) {
@@ -305,15 +307,35 @@ void Connections::handle_responder_datagram(TimePoint now, const Endpoint& sourc
     } else if (decrypt_packet(*link, reader, frame)) {
       handle_frame(now, source, *link, frame.get_view());
     }
-  } else if (prefix_size + reader.get_remaining_size() < cookie_datagram_size) {
-    ++dependencies_.drops.malformed;
-  } else if (try_accept_hello(now, source)) {
-    wire::Writer cookie;
-    write_prefix(cookie, DatagramType::cookie, connection_id);
-    cookie.write(compute_cookie(now, source, connection_id),
-                 dependencies_.exchange_keys.public_key);
-    dependencies_.transport.send_in_class(source, cookie.get_view(), TrafficClass::attachment);
+  } else {
+    handle_hello(now, source, connection_id, reader);
   }
+}
+
+void Connections::handle_hello(TimePoint now, const Endpoint& source, ConnectionId connection_id,
+                               wire::Reader& reader) {
+  const bool is_padded = prefix_size + reader.get_remaining_size() >= cookie_datagram_size;
+  const auto preview_size = reader.read<std::uint8_t>();
+  const Preview preview{reader.read<Channel>(), reader.read_bytes(preview_size)};
+  if (!is_padded || preview_size > preview_size_max ||
+      to_underlying(preview.channel) >= channel_count) {
+    ++dependencies_.drops.malformed;
+    return;
+  }
+  if (!try_accept_hello(now, source)) {
+    return;
+  }
+  const Bytes response = preview_size > 0 ? owner_.handle_preview(now, preview) : Bytes();
+  wire::Writer answer;
+  if (response.empty() || response.size() > early_response_size_max) {
+    write_prefix(answer, DatagramType::cookie, connection_id);
+    answer.write(compute_cookie(now, source, connection_id),
+                 dependencies_.exchange_keys.public_key);
+  } else {
+    write_prefix(answer, DatagramType::early_response, connection_id);
+    answer.write_bytes(response);
+  }
+  dependencies_.transport.send_in_class(source, answer.get_view(), TrafficClass::attachment);
 }
 
 void Connections::handle_initiator_datagram(TimePoint now, const Endpoint& source,
@@ -328,6 +350,8 @@ void Connections::handle_initiator_datagram(TimePoint now, const Endpoint& sourc
   using enum Link::State;
   if (type == DatagramType::cookie && link->state == awaiting_cookie) {
     handle_cookie(now, source, *link, reader);
+  } else if (type == DatagramType::early_response && link->state == awaiting_cookie) {
+    owner_.handle_early_response(now, *link, reader.read_remaining());
   } else if (type == DatagramType::to_initiator && link->state != awaiting_cookie) {
     if (wire::Writer frame; decrypt_packet(*link, reader, frame)) {
       handle_frame(now, source, *link, frame.get_view());

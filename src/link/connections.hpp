@@ -30,6 +30,12 @@ struct Dependencies {
   bool accepts_links = true;
 };
 
+/// See Handler::handle_preview.
+struct Preview {
+  Channel channel{};
+  ByteView payload;
+};
+
 class Connections {
  public:
   class Owner {
@@ -39,7 +45,10 @@ class Connections {
     virtual void handle_link_writable(TimePoint now, Link& link) = 0;
     /// Returns false if the frame is malformed.
     virtual bool handle_frame(TimePoint now, Link& link, FrameType type, wire::Reader& frame) = 0;
+    /// A hello of `link` has drawn a response to its preview, and no cookie.
+    virtual void handle_early_response(TimePoint now, Link& link, ByteView payload) = 0;
     /// As in Handler.
+    virtual Bytes handle_preview(TimePoint now, const Preview& preview) = 0;
     virtual ByteView get_ticket_rejection() const = 0;
     virtual void handle_ticket_rejection(TimePoint now, ByteView payload) = 0;
     virtual void handle_unknown_link(TimePoint now, const Address& address) = 0;
@@ -87,7 +96,8 @@ class Connections {
   }
 
   /// Returns whether send_frame may be called. If not, advances the handshake.
-  bool prepare_to_send(TimePoint now, Link& link);
+  bool prepare_to_send(TimePoint now, Link& link, const Preview& preview = {});
+  void abort_handshake(Link& link) { links_.reset_link(link); }
   void send_frame(TimePoint now, Link& link, ByteView frame,
                   TrafficClass traffic_class = TrafficClass::attachment);
 
@@ -129,7 +139,7 @@ class Connections {
     float hello_rate = 10'000;
   };
 
-  void send_hello(TimePoint now, Link& link);
+  void send_hello(TimePoint now, Link& link, const Preview& preview);
   void send_notice(const Endpoint& destination, DatagramType type, ConnectionId connection_id);
   void send_packet(Link& link, const Endpoint& destination, wire::Writer& datagram, ByteView frame,
                    TrafficClass traffic_class);
@@ -147,6 +157,8 @@ class Connections {
                                  ConnectionId connection_id, wire::Reader& reader);
   void handle_initiator_datagram(TimePoint now, const Endpoint& source, DatagramType type,
                                  ConnectionId connection_id, wire::Reader& reader);
+  void handle_hello(TimePoint now, const Endpoint& source, ConnectionId connection_id,
+                    wire::Reader& reader);
   void handle_cookie(TimePoint now, const Endpoint& source, Link& link, wire::Reader& reader);
   void handle_open(TimePoint now, const Endpoint& source, ConnectionId connection_id,
                    wire::Reader& reader);

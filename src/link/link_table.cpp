@@ -74,7 +74,7 @@ void LinkTable::send_transmission(TimePoint now, std::uint32_t request_id) {
   if (link == nullptr) {
     return;
   }
-  if (!connections_.prepare_to_send(now, *link)) {
+  if (!connections_.prepare_to_send(now, *link, {transmission.destination, transmission.preview})) {
     awaiting_handshake_.get_mutable().emplace(link->id, request_id);
     return;
   }
@@ -197,6 +197,31 @@ void LinkTable::handle_link_writable(TimePoint now, Link& link) {
       handler->handle_handshake(now);
     }
   }
+}
+
+void LinkTable::handle_early_response(TimePoint now, Link& link, ByteView payload) {
+  const auto first = awaiting_handshake_->lower_bound({link.id, 0});
+  const auto last = awaiting_handshake_->upper_bound({link.id, UINT32_MAX});
+  const auto answered = std::find_if(first, last, [this](const auto& entry) {
+    return !transmissions_.at(entry.second)->preview.empty();
+  });
+  if (answered == last) {
+    return;
+  }
+  const bool has_other_transmissions = std::distance(first, last) > 1;
+  const ResponseCallback callback = finish_transmission(answered->second);
+  connections_.abort_handshake(link);
+  if (has_other_transmissions) {
+    connections_.prepare_to_send(now, link);
+  }
+  if (callback) {
+    callback(now, payload);
+  }
+}
+
+Bytes LinkTable::handle_preview(TimePoint now, const Preview& preview) {
+  Handler* handler = handlers_.find_handler(preview.channel);
+  return handler != nullptr ? handler->handle_preview(now, preview.payload) : Bytes();
 }
 
 ByteView LinkTable::get_ticket_rejection() const {

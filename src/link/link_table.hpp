@@ -83,6 +83,7 @@ class LinkTable final : public Node, private Connections::Owner {
     TimePoint first_send_time;
     TimePoint last_send_time;
     Bytes payload;
+    Bytes preview;
     ResponseCallback callback;
   };
 
@@ -100,6 +101,8 @@ class LinkTable final : public Node, private Connections::Owner {
 
   void handle_link_writable(TimePoint now, Link& link) override;
   bool handle_frame(TimePoint now, Link& link, FrameType type, wire::Reader& frame) override;
+  void handle_early_response(TimePoint now, Link& link, ByteView payload) override;
+  Bytes handle_preview(TimePoint now, const Preview& preview) override;
   ByteView get_ticket_rejection() const override;
   void handle_ticket_rejection(TimePoint now, ByteView payload) override;
   void handle_unknown_link(TimePoint now, const Address& address) override;

@@ -11,7 +11,7 @@ namespace cedarline::link {
 enum class ConnectionId : std::uint64_t {};
 
 enum class DatagramType : std::uint8_t {
-  hello,            ///< Padding to cookie_datagram_size.
+  hello,            ///< Size of the preview, its channel and bytes, padding to a cookie's size.
   cookie,           ///< Cookie, responder's exchange key.
   open,             ///< Cookie, ticket flag, ticket or exchange key, packet.
   to_responder,     ///< Packet: its number and one encrypted frame.
@@ -21,6 +21,7 @@ enum class DatagramType : std::uint8_t {
   ping,             ///< Empty. Answered only from the link's validated endpoint.
   pong,             ///< Empty.
   ticket_rejected,  ///< The responder's signed network configuration.
+  early_response,   ///< The response to a hello's preview, in place of a cookie.
 };
 
 enum class FrameType : std::uint8_t {
@@ -40,6 +41,8 @@ using PathToken = ByteArray<6>;
 inline constexpr std::size_t prefix_size = wire::header_size + sizeof(ConnectionId);
 inline constexpr std::size_t cookie_datagram_size =
     prefix_size + sizeof(std::uint64_t) + sizeof(crypto::PublicKey);
+static_assert(prefix_size + early_response_size_max == cookie_datagram_size);
+static_assert(prefix_size + 2 + preview_size_max == cookie_datagram_size);
 inline constexpr std::size_t packet_overhead = sizeof(std::uint64_t) + crypto::aead_tag_size;
 inline constexpr std::size_t frame_header_size_max = 7;
 static_assert(prefix_size + packet_overhead + frame_header_size_max + payload_size_max <=

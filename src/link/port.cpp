@@ -1,5 +1,6 @@
 #include "link/port.hpp"
 
+#include "base/check.hpp"
 #include "link/link_table.hpp"
 
 namespace cedarline::link {
@@ -49,13 +50,15 @@ void Port::send_message(TimePoint now, LinkId link, Channel destination, ByteVie
 }
 
 void Port::send_request(TimePoint now, LinkId link, Channel destination, ByteView payload,
-                        Duration timeout, ResponseCallback callback) {
+                        Duration timeout, ResponseCallback callback, ByteView preview) {
+  CEDARLINE_CHECK(preview.size() <= preview_size_max);
   table_.start_transmission(now, {.link = link,
                                   .source = channel_,
                                   .destination = destination,
                                   .is_request = true,
                                   .deadline = now + timeout,
                                   .payload = to_bytes(payload),
+                                  .preview = to_bytes(preview),
                                   .callback = std::move(callback)});
 }
 

@@ -68,6 +68,9 @@ constexpr TrafficClass get_traffic_class(Channel channel) {
 /// Other peers' input decides some sizes, so a larger payload is dropped, and its request times
 /// out.
 inline constexpr std::size_t payload_size_max = 1150;
+/// Neither makes a datagram larger than a hello, whose source is not validated.
+inline constexpr std::size_t preview_size_max = 38;
+inline constexpr std::size_t early_response_size_max = 40;
 
 struct SessionId {
   UserId user{};
@@ -98,6 +101,10 @@ class Handler {
  public:
   virtual ~Handler() = default;
   virtual void handle_message(TimePoint now, const Message& message) = 0;
+  /// Takes the preview of a request that waits for a new link. It is not authenticated. A result of
+  /// 1 to early_response_size_max bytes is the request's response, and spares both ends the
+  /// handshake.
+  virtual Bytes handle_preview(TimePoint /*now*/, ByteView /*preview*/) { return {}; }
   /// A request of this port has been sent again. It must not call the port.
   virtual void handle_retransmission(TimePoint /*now*/, std::size_t /*payload_size*/) {}
   /// A responder has answered the handshake for which a transmission of this port waited.
@@ -137,9 +144,10 @@ class Port {
                     TimePoint deadline = no_deadline);
 
   /// Retransmits on the measured round-trip time until the response arrives or `timeout` passes.
-  /// `callback` may be empty.
+  /// `callback` may be empty. `preview` is sent unencrypted if the request needs a handshake; see
+  /// Handler::handle_preview.
   void send_request(TimePoint now, LinkId link, Channel destination, ByteView payload,
-                    Duration timeout, ResponseCallback callback);
+                    Duration timeout, ResponseCallback callback, ByteView preview = {});
 
   void send_response(TimePoint now, const RequestHandle& request, ByteView payload);
 

@@ -24,6 +24,9 @@ class FallbackPolicy {
   void add_refused_request(TimePoint now, UserId user, const attachment::ServerMessage& request,
                            bool is_own);
 
+  /// The same for a request that was refused before its handshake.
+  void add_refused_preview(TimePoint now) { refusal_time_ = now; }
+
   /// Returns the retry time of a refusal by a peer that knows of no supernode.
   std::uint32_t scale_retry_after_ms(TimePoint now, std::uint32_t retry_after_ms) const;
   bool is_asked_by_clients(TimePoint now) const;

@@ -183,6 +183,33 @@ void Supernode::handle_message(TimePoint now, const link::Message& message) {
   }
 }
 
+Bytes Supernode::handle_preview(TimePoint now, ByteView preview) {
+  const auto request = wire::parse_message<attachment::AttachRequest>(preview);
+  if (!request) {
+    ++context_.drops.malformed;
+    return {};
+  }
+  if (service_) {
+    return service_->get_host().handle_preview(now, *request);
+  }
+  // Only a complete handshake then shows that this peer's own network works.
+  if (reporter_.is_directory_silent(now)) {
+    return {};
+  }
+  waiting_meter_.add_request(*request);
+  fallback_.add_refused_preview(now);
+  return encode_early_refusal(build_idle_refusal(now, gossip_.get_view(), *request));
+}
+
+attachment::AttachResponse Supernode::build_idle_refusal(TimePoint now, const PoolView& view,
+                                                         const attachment::AttachRequest& request) {
+  attachment::AttachResponse refusal = build_refusal(context_.random, view, request);
+  if (gossip_.get_view().count_live_entries() == 0) {
+    refusal.set_retry_after_ms(fallback_.scale_retry_after_ms(now, refusal.retry_after_ms()));
+  }
+  return refusal;
+}
+
 void Supernode::refuse_request(TimePoint now, const link::Message& message,
                                const attachment::ServerMessage& body) {
   waiting_meter_.add_request(*message.request, body.attach());
@@ -202,10 +229,7 @@ void Supernode::refuse_request(TimePoint now, const link::Message& message,
       }
     }
   }
-  attachment::AttachResponse refusal = build_refusal(context_.random, view, body.attach());
-  if (gossip_.get_view().count_live_entries() == 0) {
-    refusal.set_retry_after_ms(fallback_.scale_retry_after_ms(now, refusal.retry_after_ms()));
-  }
+  const attachment::AttachResponse refusal = build_idle_refusal(now, view, body.attach());
   attachment_port_.send_response(now, *message.request, wire::serialize_message(refusal));
 }
 

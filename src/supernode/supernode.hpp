@@ -57,6 +57,9 @@ class Supernode final : public overlay::Component, private link::Handler {
  private:
   /// Takes Channel::attachment_server in every role, so that a former supernode refers clients on.
   void handle_message(TimePoint now, const link::Message& message) override;
+  Bytes handle_preview(TimePoint now, ByteView preview) override;
+  attachment::AttachResponse build_idle_refusal(TimePoint now, const PoolView& view,
+                                                const attachment::AttachRequest& request);
   void handle_reachability_datagram(TimePoint now, const Endpoint& source, ByteView bytes);
   void refuse_request(TimePoint now, const link::Message& message,
                       const attachment::ServerMessage& body);

@@ -45,6 +45,13 @@ struct EchoNode final : Handler {
     }
   }
 
+  Bytes handle_preview(TimePoint /*now*/, ByteView preview) override {
+    last_preview = as_string_view(preview);
+    return to_bytes(as_byte_view(early_response));
+  }
+
+  std::string early_response;
+  std::string last_preview;
   crypto::SessionKeys keys;
   DropCounters drops;
   LinkTable table;
@@ -90,6 +97,77 @@ struct LinkTest : testing::Test, World {
   crypto::Ticket ticket;
   std::vector<Packet> packets;
 };
+
+struct PreviewTest : LinkTest {
+  /// Returns the response to "request".
+  std::string exchange_with_preview() {
+    std::optional<std::string> result;
+    client.port.send_request(
+        network.now, client.port.connect(network.now, server_address), server_channel,
+        as_byte_view("request"), 3s,
+        [&](TimePoint, std::optional<ByteView> response) {
+          result = as_string_view(response.value_or(ByteView()));
+        },
+        as_byte_view("preview"));
+    if (sends_message) {
+      client.port.send_message(network.now, client.port.connect(network.now, server_address),
+                               server_channel, as_byte_view("message"));
+    }
+    network.run_until([&] { return result.has_value(); }, 3s);
+    return result.value_or("");
+  }
+
+  bool sends_message = false;
+};
+
+TEST_F(PreviewTest, EarlyResponseTakesOneRoundTripAndIsNoLargerThanTheHello) {
+  server->early_response = std::string(early_response_size_max, 'x');
+  capture_packets();
+  EXPECT_EQ(exchange_with_preview(), server->early_response);
+  network.run_for(5s);
+  EXPECT_EQ(server->last_preview, "preview");
+  EXPECT_TRUE(server->payloads.empty());
+  ASSERT_EQ(packets.size(), 2);
+  EXPECT_LE(packets[1].datagram.size(), packets[0].datagram.size());
+  EXPECT_TRUE(exchange_request("later"));
+}
+
+TEST_F(PreviewTest, EmptyOrOversizedEarlyResponseLeadsToTheHandshake) {
+  EXPECT_EQ(exchange_with_preview(), "request");
+  client.table.set_ticket(&ticket);
+  server->early_response = std::string(early_response_size_max + 1, 'x');
+  EXPECT_EQ(exchange_with_preview(), "request");
+}
+
+TEST_F(PreviewTest, EstablishedLinkSendsNoPreview) {
+  server->early_response = "refused";
+  ASSERT_TRUE(exchange_request("first"));
+  EXPECT_EQ(exchange_with_preview(), "request");
+  EXPECT_EQ(server->last_preview, "");
+}
+
+TEST_F(PreviewTest, OtherTransmissionGetsItsLinkWithoutATimeout) {
+  server->early_response = "refused";
+  sends_message = true;
+  EXPECT_EQ(exchange_with_preview(), "refused");
+  network.run_for(80ms);
+  EXPECT_EQ(server->payloads, std::vector<std::string>{"message"});
+}
+
+TEST_F(PreviewTest, EarlyResponseAnswersNoRequestWithoutAPreview) {
+  network.filter = [](Packet& packet) {
+    if (packet.datagram.at(2) == to_underlying(DatagramType::cookie)) {
+      packet.datagram.at(2) = to_underlying(DatagramType::early_response);
+    }
+    return true;
+  };
+  bool has_response = false;
+  client.port.send_request(
+      network.now, client.port.connect(network.now, server_address), server_channel, {}, 1s,
+      [&](TimePoint, std::optional<ByteView> response) { has_response = response.has_value(); });
+  network.run_for(2s);
+  EXPECT_FALSE(has_response);
+}
 
 TEST_F(LinkTest, OversizedPayloadIsDropped) {
   const std::string oversized(payload_size_max + 1, 'x');

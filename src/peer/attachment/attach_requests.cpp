@@ -16,6 +16,19 @@ constexpr Duration unanswered_retry_delay = 5s;
 constexpr Duration retry_after_min = 1s;
 /// Keeps the cache younger than the first minutes of a storm.
 constexpr Duration referral_interval = 60s;
+/// A client that has been detached for longer completes every handshake, so that a peer that does
+/// not serve can tell that it is starved.
+constexpr Duration preview_duration_max = 10s;
+
+/// Has only what decides a refusal, because it is not encrypted.
+Bytes encode_preview(const attachment::AttachRequest& request) {
+  attachment::AttachRequest preview;
+  preview.set_is_primary(request.is_primary());
+  preview.set_is_callable(request.is_callable());
+  // An empty preview would be none.
+  preview.set_waiting_ms(std::max(request.waiting_ms(), request.is_callable() ? 0U : 1U));
+  return wire::serialize_message(preview);
+}
 
 }  // namespace
 
@@ -35,21 +48,25 @@ void Attachments::send_attach(TimePoint now, Attachment& entry) {
           ? std::max(attachment::request_timeout / 2,
                      suspected_failure_timeout_count * liveness_timeout)
           : std::max(attachment::request_timeout, failure_timeout_count * liveness_timeout);
+  // After a total loss the peer that is asked may serve a moment later, and must hear of the loss.
+  const bool has_preview =
+      !entry.is_confirmed() && !is_silent_ && now < attached_time_ + preview_duration_max;
   entry.request_number = ++request_count_;
   entry.keepalive_time = no_deadline;
   entry.timeout_count = 0;
   entry.overdue_time = now + liveness_timeout;
-  port_.send_request(now, link, link::Channel::attachment_server, wire::serialize_message(message),
-                     timeout,
-                     [this, address = entry.address, request_number = entry.request_number](
-                         TimePoint now, std::optional<ByteView> payload) {
-                       handle_result(now, address, request_number, payload);
-                       if (payload && is_disconnected()) {
-                         handle_reconnection(now);
-                       }
-                       silent_request_count_ = payload ? 0 : silent_request_count_;
-                       update_attachments(now);
-                     });
+  port_.send_request(
+      now, link, link::Channel::attachment_server, wire::serialize_message(message), timeout,
+      [this, address = entry.address, request_number = entry.request_number](
+          TimePoint now, std::optional<ByteView> payload) {
+        handle_result(now, address, request_number, payload);
+        if (payload && is_disconnected()) {
+          handle_reconnection(now);
+        }
+        silent_request_count_ = payload ? 0 : silent_request_count_;
+        update_attachments(now);
+      },
+      has_preview ? encode_preview(message.attach()) : Bytes());
 }
 
 void Attachments::fill_request(TimePoint now, const Attachment& entry,

@@ -124,7 +124,7 @@ void Attachments::start_session(TimePoint now) {
   }
   is_active_ = true;
   search_attempt_count_ = 0;
-  next_search_time_ = next_referral_time_ = waiting_report_time_ = now;
+  attached_time_ = next_search_time_ = next_referral_time_ = waiting_report_time_ = now;
   keepalives_.start_session(now, context_.random);
   if (context_.config.policy.ticket_reattach) {
     cache_.cancel_short_deferrals(now);  // A refusal may have concerned only the previous session.
@@ -307,6 +307,7 @@ void Attachments::update_silence(TimePoint now) {
     return entry.is_confirmed() && entry.is_overdue;
   };
   if (entries_.count_entries(&Attachment::is_healthy) > 0) {
+    attached_time_ = now;
     unanswered_attempt_count_ = 0;
     is_silent_ = false;
     shortage_time_ = has_primary_ ? no_deadline : shortage_time_;

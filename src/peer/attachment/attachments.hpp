@@ -111,6 +111,8 @@ class Attachments final : public overlay::Component,
   TimePoint next_search_time_;
   RateLimiter probe_limiter_;
   TimePoint ping_time_ = TimePoint::min();
+  /// When the client last had a healthy attachment, or its session began.
+  TimePoint attached_time_;
   /// When is_silent_ was set.
   TimePoint silence_time_;
   TimePoint candidate_attempt_time_ = TimePoint::min();

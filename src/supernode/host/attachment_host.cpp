@@ -93,6 +93,13 @@ attachment::AttachResponse build_refusal(Random& random, const PoolView& view,
   return response;
 }
 
+Bytes encode_early_refusal(attachment::AttachResponse refusal) {
+  while (refusal.ByteSizeLong() > link::early_response_size_max) {
+    refusal.mutable_referrals()->RemoveLast();
+  }
+  return wire::serialize_message(refusal);
+}
+
 AttachmentHost::AttachmentHost(overlay::Context& context, link::Port& port, PoolGossip& gossip,
                                Listener& listener, const Parameters& parameters)
     : context_(context),
@@ -211,12 +218,10 @@ std::optional<ClientTable::Entry> AttachmentHost::admit_client(
   const ClientTable::Entry* previous = clients_.find_entry(message.session->user);
   const bool was_primary = previous != nullptr && previous->client.is_primary;
   const bool is_primary = request.is_primary() && (was_primary || has_primary_slot());
-  if (previous == nullptr && !is_primary &&
-      ((request.is_primary() && request.is_callable()) ||
-       !has_standby_slot(request.is_callable()))) {
+  if (previous == nullptr && !has_slot(request)) {
     return std::nullopt;
   }
-  if (previous == nullptr && !try_pace_admission(now, !request.is_callable())) {
+  if (previous == nullptr && !try_pace_admission(now, admission_limiter_, !request.is_callable())) {
     pause_rebalancing(now);
     return std::nullopt;
   }
@@ -236,11 +241,31 @@ std::optional<ClientTable::Entry> AttachmentHost::admit_client(
   return entry;
 }
 
+bool AttachmentHost::has_slot(const attachment::AttachRequest& request) const {
+  return (request.is_primary() && has_primary_slot()) ||
+         (!(request.is_primary() && request.is_callable()) &&
+          has_standby_slot(request.is_callable()));
+}
+
+Bytes AttachmentHost::handle_preview(TimePoint now, const attachment::AttachRequest& request) {
+  // The source is not validated, so it takes no admission from real clients.
+  RateLimiter limiter = admission_limiter_;
+  if (has_slot(request)) {
+    if (try_pace_admission(now, limiter, !request.is_callable())) {
+      return {};
+    }
+    pause_rebalancing(now);
+  }
+  waiting_meter_.add_request(request);
+  return encode_early_refusal(build_refusal(context_.random, gossip_.get_view(), request));
+}
+
 // Half of the burst is kept for clients that cannot be called until they are admitted.
-bool AttachmentHost::try_pace_admission(TimePoint now, bool is_detached) {
+bool AttachmentHost::try_pace_admission(TimePoint now, RateLimiter& limiter,
+                                        bool is_detached) const {
   const double rate = std::max(context_.get_uplink_kbps() / admission_kbits, 1.0);
   return !context_.config.policy.refuse_when_full ||
-         admission_limiter_.try_consume(
+         limiter.try_consume(
              now, {.units_per_second = rate, .burst_units = (is_detached ? 2 : 1) * rate});
 }
 

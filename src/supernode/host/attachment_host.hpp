@@ -17,6 +17,9 @@ namespace cedarline::supernode {
 attachment::AttachResponse build_refusal(Random& random, const PoolView& view,
                                          const attachment::AttachRequest& request);
 
+/// Drops the referrals for which an early response has no room.
+Bytes encode_early_refusal(attachment::AttachResponse refusal);
+
 /// The serving end of the attachment protocol: admission, keepalives, probes and rebalancing.
 class AttachmentHost final : public overlay::SupernodeHost {
  public:
@@ -41,6 +44,9 @@ class AttachmentHost final : public overlay::SupernodeHost {
   /// `message` has a session and is a request.
   void handle_request(TimePoint now, const link::Message& message,
                       const attachment::ServerMessage& body);
+
+  /// Returns the refusal of a client that is not attached, or nothing if it may be admitted.
+  Bytes handle_preview(TimePoint now, const attachment::AttachRequest& request);
 
   /// Call about once a second.
   void handle_tick(TimePoint now);
@@ -96,7 +102,9 @@ class AttachmentHost final : public overlay::SupernodeHost {
   /// Returns the entry that the request results in, or nothing for a refusal.
   std::optional<ClientTable::Entry> admit_client(TimePoint now, const link::Message& message,
                                                  const attachment::AttachRequest& request);
-  bool try_pace_admission(TimePoint now, bool is_detached);
+  bool has_slot(const attachment::AttachRequest& request) const;
+  /// Takes the admission from `limiter`.
+  bool try_pace_admission(TimePoint now, RateLimiter& limiter, bool is_detached) const;
   void handle_detach(TimePoint now, const link::Message& message, const attachment::Detach& detach);
   /// Makes a replaced client ask the directory whether its session is current.
   void request_validation(TimePoint now, link::LinkId link);

@@ -12,9 +12,11 @@ class WaitingMeter {
   /// Counts a request that found no primary slot here.
   void add_request(const link::RequestHandle& handle, const attachment::AttachRequest& request) {
     if (handle.attempt <= 1) {
-      reported_time_ +=
-          std::min<Duration>(request.waiting_ms() * 1ms, attachment::waiting_time_max);
+      add_request(request);
     }
+  }
+  void add_request(const attachment::AttachRequest& request) {
+    reported_time_ += std::min<Duration>(request.waiting_ms() * 1ms, attachment::waiting_time_max);
   }
 
   /// Folds the requests of the last `elapsed` into an exponential moving average.
