@@ -25,6 +25,8 @@ constexpr Duration fallback_timeout_min = 1500ms;
 /// A call at the low rate is audible, and each request loads a pool that is short of uplink.
 constexpr Duration full_rate_attempt_interval = 1s;
 constexpr Duration spare_retry_interval = 1s;
+/// The cold standby answers only once it has noticed the loss of the pool, later than a call does.
+constexpr Duration cold_spare_timeout = 2s;
 /// A mass failure takes some time, so a relay may fail just after its grant.
 constexpr Duration serving_timeout = 1200ms;
 /// Meanwhile, other handshakes would only displace the join on a slow uplink.
@@ -179,6 +181,9 @@ void RelayReserver::handle_result(PathId id, TimePoint now, std::optional<ByteVi
     path->is_revoked = false;
     serving_time_ = path->creation_time >= isolation_time_ ? now : serving_time_;
     path->remote.protocol = result->observed_address() != 0 ? Protocol::udp : Protocol::tcp;
+  } else if (!response && supernode == cold_spare_ && is_isolated() &&
+             now < isolation_time_ + cold_spare_timeout) {
+    request_reservation(now, *path);
   } else if (path->receive_time == never) {
     // Signals may not get through to name another relay, so two spares wait for room.
     if (result && is_isolated() && std::exchange(path->was_spare, false) &&
@@ -318,9 +323,15 @@ void RelayReserver::update_spares(Schedule& schedule, const Demand& demand) {
 void RelayReserver::choose_spares(TimePoint now, const Demand& demand, bool opens_links) {
   erase_spares();
   std::size_t spare_count = 0;
-  for (const Address& address : list_supernodes(now, demand)) {
+  std::vector<Address> addresses = list_supernodes(now, demand);
+  cold_spare_ = context_.attachments.get_cold_standby();
+  if (cold_spare_) {
+    addresses.insert(addresses.begin(), *cold_spare_);
+  }
+  for (const Address& address : addresses) {
     const auto has_address = [&](const Path& path) { return path.remote.address == address; };
-    const bool has_link = absl::c_linear_search(context_.attachments.get_attachments(), address);
+    const bool has_link = address == cold_spare_ ||
+                          absl::c_linear_search(context_.attachments.get_attachments(), address);
     if ((has_link || opens_links) && std::ranges::none_of(paths_, has_address) &&
         ++spare_count + get_relay_count_max(demand) <= offers_per_end_max) {
       Path& spare = add_own_path(now, address);

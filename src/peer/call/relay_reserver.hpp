@@ -102,6 +102,8 @@ class RelayReserver {
   std::vector<Address> tried_supernodes_;
   /// Named by the last refusal.
   Address alternative_;
+  /// The client's cold standby when the spares were chosen.
+  std::optional<Address> cold_spare_;
 };
 
 }  // namespace cedarline::peer
