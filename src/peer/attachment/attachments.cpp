@@ -113,6 +113,7 @@ void Attachments::handle_activation(TimePoint now, const Address& supernode) {
   next_search_time_ = now;
   probe_attachments(now);
   update_attachments(now);
+  context_.broadcast.handle_change(now, overlay::Change::attachments_changed);
 }
 
 void Attachments::start_session(TimePoint now) {

@@ -132,6 +132,10 @@ Path* PathSelector::find_best_path(TimePoint now,
 }
 
 void PathSelector::update_selection(Schedule& schedule, const RemoteSender& sender) {
+  if (pool_loss_detector_.poll_loss() && !search_ && !is_remote_streaming_ &&
+      selected_ != PathId::direct) {
+    start_search(schedule.now, {.follows_silence = true, .follows_pool_loss = true});
+  }
   if (search_) {
     continue_search(schedule, *search_);
   }
@@ -196,7 +200,8 @@ void PathSelector::continue_search(Schedule& schedule, Search& search) {
   });
   search.is_isolated =
       best == nullptr &&
-      schedule.is_due(std::min(change_time_ + get_isolation_delay(now), get_outage_deadline()));
+      (search.follows_pool_loss ||
+       schedule.is_due(std::min(change_time_ + get_isolation_delay(now), get_outage_deadline())));
   if (best == nullptr) {
     // A relay that is short of uplink forwards audio only on a requested path, or revokes it then.
     best = find_best_path(now, has_answered);

@@ -3,6 +3,7 @@
 #include <absl/functional/function_ref.h>
 
 #include "peer/call/call_frames.hpp"
+#include "peer/call/pool_loss_detector.hpp"
 
 namespace cedarline::peer {
 
@@ -41,6 +42,8 @@ class PathSelector {
   struct Search {
     /// The selected path was silent; otherwise it is being compared with the others.
     bool follows_silence = false;
+    /// The relays are presumed dead, so the search does not wait for them.
+    bool follows_pool_loss = false;
     bool is_isolated = false;
     TimePoint deadline = no_deadline;
   };
@@ -59,6 +62,7 @@ class PathSelector {
   void select_path(TimePoint now, PathId id);
 
   PathSet& paths_;
+  PoolLossDetector pool_loss_detector_{paths_.get_attachment_service()};
   /// During a search, the path that was selected before it.
   PathId selected_ = PathId::first_relay;
   std::optional<Search> search_;

@@ -124,6 +124,7 @@ class PathSet {
   auto begin() const { return paths_.begin(); }
   auto end() const { return paths_.end(); }
 
+  const overlay::AttachmentService& get_attachment_service() const { return context_.attachments; }
   bool is_caller() const { return keys_.is_caller; }
   bool is_own_relay(PathId id) const;
 
