@@ -29,6 +29,11 @@ struct LinkPair final : Node, Connections::Owner, Handler {
                     wire::Reader& /*frame*/) override {
     return true;
   }
+  void handle_early_response(TimePoint /*now*/, Link& link, ByteView /*payload*/) override {
+    initiator.abort_handshake(link);
+  }
+  Bytes handle_preview(TimePoint /*now*/, const Preview& /*preview*/) override { return {}; }
+  Bytes handle_preview(TimePoint /*now*/, ByteView preview) override { return to_bytes(preview); }
   ByteView get_ticket_rejection() const override { return {}; }
   void handle_ticket_rejection(TimePoint /*now*/, ByteView /*payload*/) override {}
   void handle_unknown_link(TimePoint /*now*/, const Address& /*address*/) override {}
