@@ -1,5 +1,6 @@
 #include "sip/bridge.hpp"
 
+#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
 #include "crypto/secure_random.hpp"
@@ -36,6 +37,14 @@ int to_sip_status(CallEndReason reason) {
     default:
       return 480;
   }
+}
+
+/// The caller chooses `name`, which must not end the quoted string or the header.
+std::string quote_display_name(std::string name) {
+  std::erase_if(name, [](char character) {
+    return absl::ascii_iscntrl(character) || character == '"' || character == '\\';
+  });
+  return name.empty() ? "" : fmt::format("\"{}\"", name);
 }
 
 Address get_advertised_address(const GatewayConfig& config) {
@@ -75,7 +84,7 @@ void Bridge::call_user_agent(const Event& ring, const std::string& request_uri) 
   const std::string host = to_string(get_advertised_address(context_.config));
   const UserAgentConfig& user_agent = context_.user_agent;
   dialog_.send_invite(
-      fmt::format("<sip:{}@{}>", ring.user, host),
+      fmt::format("{} <sip:{}@{}>", quote_display_name(ring.display_name), ring.user, host),
       fmt::format("<sip:{}@{}>", context_.line.number,
                   user_agent.trunk_address ? to_string(*user_agent.trunk_address) : host),
       request_uri);

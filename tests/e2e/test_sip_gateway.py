@@ -142,8 +142,10 @@ def test_outcomes_of_a_call_to_sip(network: Network) -> None:
         phone.wait_for_message("ACK")
         bob.wait_for_event("call_ended", call_id=call_id, reason=reason)
 
+    bob.run_command("update_profile", display_name='Böb" <sip:x>\\')
     call_id = bob.run_command("call", user="ann")["call_id"]
     invite = phone.wait_for_message("INVITE")
+    assert invite.headers["From"].startswith('"Böb <sip:x>" <sip:bob@')
     phone.respond(invite, 180)
     bob.run_command("hang_up", call_id=call_id)
     phone.accept_request("CANCEL")
