@@ -1,0 +1,1 @@
+cedarline_add_test(inbox_test cedarline_peer cedarline_directory_core cedarline_admin)

@@ -1,0 +1,248 @@
+#include "inbox_fixture.hpp"
+#include "peer/call/call.hpp"
+
+namespace cedarline::test {
+namespace {
+
+using enum CommandKind;
+
+struct MissedCallTest : InboxTest {
+  CallId ring_ann() { return run_successfully(bob, {call, "ann"}).call_id; }
+  std::ptrdiff_t count_events() const { return ann->count_events(EventKind::missed_call); }
+};
+
+TEST_F(MissedCallTest, CallToARebootingUserIsReportedOnceAfterItsReturn) {
+  ann->kill_process();
+  const std::int64_t dial_time = cluster.get_unix_time();
+  ASSERT_EQ(dial(bob, "ann"), ErrorCode::unreachable);
+  network.run_for(40s);
+  start_peer(ann);
+  ASSERT_EQ(count_events(), 1);
+  const MissedCall& missed = get_last_event(ann, EventKind::missed_call).missed_call;
+  EXPECT_EQ(missed.user, "bob");
+  EXPECT_NEAR(missed.time.time_since_epoch().count(), dial_time, 1);
+  EXPECT_EQ(list_calls(ann), Lines{"bob offline"});
+  EXPECT_EQ(list_calls(bob), Lines{});
+
+  ann->kill_process();
+  start_peer(ann);
+  WholePeer& second_device = add_user("ann");
+  EXPECT_EQ(list_calls(&second_device), Lines{"bob offline"});
+  EXPECT_EQ(count_events() + second_device.count_events(EventKind::missed_call), 1);
+}
+
+TEST_F(MissedCallTest, UserWhoHasNeverSignedInGetsTheEventAtTheFirstSignIn) {
+  ASSERT_EQ(dial(bob, "dora"), ErrorCode::unreachable);
+  network.run_for(20s);
+  const WholePeer& dora = add_user("dora");
+  network.run_for(1s);
+  EXPECT_EQ(dora.count_events(EventKind::missed_call), 1);
+}
+
+TEST_F(MissedCallTest, BusyCalleeGetsTheEventDuringItsCall) {
+  run_successfully(ann, {.kind = answer, .call_id = ring_ann()});
+  ASSERT_EQ(dial(carl, "ann"), ErrorCode::busy);
+  network.run_for(1s);
+  EXPECT_EQ(count_events(), 1);
+  EXPECT_EQ(list_calls(ann), Lines{"carl busy"});
+}
+
+TEST_F(MissedCallTest, BusyCalleeGetsTheEventAlthoughTheCallerExitsAtOnce) {
+  run_successfully(ann, {.kind = answer, .call_id = ring_ann()});
+  ASSERT_EQ(dial(carl, "ann"), ErrorCode::busy);
+  carl->kill_process();
+  network.run_for(3s);
+  EXPECT_EQ(count_events(), 1);
+}
+
+TEST_F(MissedCallTest, UnansweredRingIsListedOnceAlthoughBothEndsReportIt) {
+  // The application may use one call_id for every call.
+  for (const Duration ring_duration : {Duration(1s), peer::ring_timeout + 1s}) {
+    run_successfully(bob, {.kind = call, .user = "ann", .call_id = CallId{7}});
+    network.run_for(ring_duration);
+    bob->run_command({.kind = hang_up, .call_id = CallId{7}});
+    network.run_for(15s);
+  }
+  EXPECT_EQ(list_calls(ann), Lines(2, "bob no_answer"));
+  EXPECT_EQ(count_events(), 2);
+}
+
+TEST_F(MissedCallTest, RingIsListedIfEitherEndCrashesOrTheCalleeShutsDown) {
+  for (WholePeer* victim : {ann, bob}) {
+    ring_ann();
+    victim->kill_process();
+    network.run_for(30s);
+    start_peer(victim);
+  }
+  ring_ann();
+  ann->request_shutdown();
+  network.run_for(1s);
+  ann->kill_process();
+  start_peer(ann);
+  EXPECT_EQ(list_calls(ann), Lines(3, "bob no_answer"));
+}
+
+TEST_F(MissedCallTest, AnsweredDeclinedAndCancelledCallsAreNotListed) {
+  for (const CommandKind kind : {answer, reject, hang_up}) {
+    const CallId call_id = ring_ann();
+    run_successfully(ann, {.kind = kind, .call_id = call_id});
+    network.run_for(2s);
+    bob->run_command({.kind = hang_up, .call_id = call_id});
+    network.run_for(2s);
+  }
+  bob->submit_command({.kind = call, .user = "ann", .call_id = CallId{7}});
+  run_successfully(bob, {.kind = hang_up, .call_id = CallId{7}});
+  EXPECT_EQ(list_calls(ann), Lines{});
+}
+
+TEST_F(MissedCallTest, BlockedCallerLeavesNoneWithOrWithoutTheDirectory) {
+  run_successfully(ann, {block_user, "bob"});
+  ann->kill_process();
+  EXPECT_EQ(dial(bob, "ann"), ErrorCode::blocked);
+  kill_replicas();
+  EXPECT_EQ(dial(bob, "ann"), ErrorCode::unreachable);
+  EXPECT_EQ(dial(carl, "ann"), ErrorCode::unreachable);
+  cluster.restart_replicas();
+  network.run_for(30s);
+  start_peer(ann);
+  EXPECT_EQ(list_calls(ann), Lines{"carl offline"});
+  EXPECT_TRUE(bob->records[overlay::StateKey::missed_calls].empty());
+}
+
+TEST_F(MissedCallTest, InvisibleCalleeGetsTheEventAndSendsTheCallerNothing) {
+  run_successfully(ann, {.kind = set_presence, .presence = Presence::invisible});
+  network.run_for(15s);
+  int reply_count = 0;
+  network.filter = [&](const Packet& packet) {
+    const auto media = call::parse_media_datagram(packet.datagram);
+    reply_count += media && media->type == call::MediaType::signal_reply ? 1 : 0;
+    return true;
+  };
+  EXPECT_EQ(bob->run_command({call, "ann"}).error.value().cause, CallFailureCause::callee_offline);
+  network.run_for(15s);
+  EXPECT_EQ(count_events(), 1);
+  EXPECT_EQ(list_calls(ann), Lines{"bob offline"});
+  EXPECT_EQ(reply_count, 0);
+}
+
+TEST_F(MissedCallTest, ReportOutlastsAnOutageAndARestartOfTheCallerAndKeepsItsTime) {
+  ann->kill_process();
+  kill_replicas();
+  const std::int64_t dial_time = cluster.get_unix_time();
+  ASSERT_EQ(dial(bob, "ann"), ErrorCode::unreachable);
+  bob->kill_process();
+  network.run_for(5min);
+  start_peer(bob);
+  start_peer(ann);
+  cluster.restart_replicas();
+  ASSERT_TRUE(network.run_until([&] { return count_events() == 1; }, 60s));
+  EXPECT_NEAR(
+      get_last_event(ann, EventKind::missed_call).missed_call.time.time_since_epoch().count(),
+      dial_time, 2);
+  EXPECT_EQ(list_calls(ann), Lines{"bob offline"});
+}
+
+TEST_F(MissedCallTest, QueuedReportIsNotSentUnderAnotherUsersSession) {
+  ann->kill_process();
+  kill_replicas();
+  ASSERT_EQ(dial(bob, "ann"), ErrorCode::unreachable);
+  bob->run_command({sign_out});
+  cluster.restart_replicas();
+  start_peer(ann);
+  run_successfully(bob, make_sign_in("dora"));
+  network.run_for(60s);
+  EXPECT_EQ(list_calls(ann), Lines{});
+  run_successfully(bob, make_sign_in("bob"));
+  EXPECT_EQ(list_calls(ann), Lines{"bob offline"});
+}
+
+TEST_F(MissedCallTest, RepeatedReportDoesNotUndoAClear) {
+  ann->kill_process();
+  ASSERT_EQ(dial(bob, "ann"), ErrorCode::unreachable);
+  const Bytes queue = bob->records.at(overlay::StateKey::missed_calls);
+  ASSERT_FALSE(queue.empty());
+  start_peer(ann);
+  run_successfully(ann, {clear_missed_calls});
+  bob->kill_process();
+  bob->records[overlay::StateKey::missed_calls] = queue;
+  start_peer(bob);
+  EXPECT_EQ(list_calls(ann), Lines{});
+  EXPECT_TRUE(bob->records[overlay::StateKey::missed_calls].empty());
+}
+
+TEST_F(MissedCallTest, DeletionErasesTheListAndTheCallsInOthersLists) {
+  for (const auto& [caller, callee] : {std::pair(bob, "ann"), {ann, "carl"}, {bob, "carl"}}) {
+    run_successfully(
+        caller, {.kind = hang_up, .call_id = run_successfully(caller, {call, callee}).call_id});
+    network.run_for(2s);
+  }
+  ASSERT_EQ(list_calls(ann).size(), 1);
+  register_again(ann, "ann");
+  EXPECT_EQ(list_calls(ann), Lines{});
+  EXPECT_EQ(list_calls(carl), Lines{"bob no_answer"});
+}
+
+TEST_F(MissedCallTest, NextAccountOfANameDoesNotGetAReportThatWasQueuedBeforeTheDeletion) {
+  cut_off_peer(*bob);
+  ASSERT_EQ(dial(bob, "ann"), ErrorCode::unreachable);
+  register_again(ann, "ann");
+  network.filter = nullptr;
+  network.run_for(60s);
+  ASSERT_TRUE(bob->records[overlay::StateKey::missed_calls].empty());
+  EXPECT_EQ(list_calls(ann), Lines{});
+  run_successfully(bob, {.kind = hang_up, .call_id = ring_ann()});
+  EXPECT_EQ(list_calls(ann), Lines{"bob no_answer"});
+}
+
+TEST_F(MissedCallTest, ListOutlastsAPowerLossAndIsInTheBackupAndTheExport) {
+  run_successfully(bob, {.kind = hang_up, .call_id = ring_ann()});
+  ASSERT_EQ(list_calls(ann).size(), 1);
+  const auto backup = cluster.create_backup();
+  for (std::uint32_t index = 0; index < cluster.replicas.size(); ++index) {
+    cluster.power_off_replica(index);
+  }
+  cluster.restart_replicas();
+  network.run_for(10s);
+  EXPECT_EQ(list_calls(ann).size(), 1);
+  run_successfully(ann, {clear_missed_calls});
+  cluster.restore_backup(backup);
+  network.run_for(10s);
+  AdminDevice admin(cluster);
+  const auto response = admin.run_operation(&AdminDevice::Operation::mutable_export_account, "ann");
+  EXPECT_EQ(response.value().account().missed_calls().entries().at(0).user_name(), "bob");
+}
+
+TEST_F(MissedCallTest, CommandsNeedASessionAndTheDirectory) {
+  const std::vector<Command> commands{{list_missed_calls},
+                                      {list_contact_requests},
+                                      {clear_missed_calls},
+                                      {reject_contact_request, "bob"},
+                                      make_policy(CallPolicy::contacts)};
+  EXPECT_EQ(run_together(add_peer(), commands),
+            Outcomes(commands.size(), ErrorCode::not_signed_in));
+  kill_replicas();
+  EXPECT_EQ(get_outcome(ann->run_command({list_missed_calls})), ErrorCode::unavailable);
+  EXPECT_EQ(get_outcome(ann->run_command({clear_missed_calls})), ErrorCode::outcome_unknown);
+}
+
+TEST_F(MissedCallTest, QueueOfAnOutageIsBoundedAndKeepsTheCallsToOtherUsers) {
+  kill_replicas();
+  carl->kill_process();
+  ann->kill_process();
+  ASSERT_EQ(dial(bob, "carl"), ErrorCode::unreachable);
+  std::vector<std::size_t> sizes;
+  for (int index = 0; index < 210; ++index) {
+    ASSERT_EQ(dial(bob, "ann"), ErrorCode::unreachable);
+    sizes.push_back(bob->records[overlay::StateKey::missed_calls].size());
+  }
+  EXPECT_LE(sizes.back(), sizes[198] + 10);
+  cluster.restart_replicas();
+  network.run_for(30s);
+  start_peer(ann);
+  start_peer(carl);
+  EXPECT_EQ(list_calls(ann).size(), 100);
+  EXPECT_EQ(list_calls(carl), Lines{"bob offline"});
+}
+
+}  // namespace
+}  // namespace cedarline::test
