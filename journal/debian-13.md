@@ -31,3 +31,12 @@ The cost in CPU time was not measured. OpenSSL now does for incoming connections
 - With that fixed, all six pass.
 - My guess was right for another case, tried by hand. If the last host with 3.4 is away for 16 s, it is removed, the cluster version becomes 3.5, and its etcd exits
   with "incompatible with current running cluster". Nothing is lost, and the others serve. That host must be upgraded, which the runbook says. Meanwhile it logs about 20 failed admissions a second.
+
+## The whole script
+
+`tools/test_debian_13.sh` built everything in a new root, with the SIP and echo cancellation libraries. With two workers on six shared cores, its end-to-end stage was stopped at 46%, so the upgrade step did not run.
+
+| Tests | Result |
+|---|---|
+| 2,566 unit tests | Two failed. One was [a fault of the low rate](low-rate.md#the-encoder-kept-its-bandwidth) that libopus 1.5 exposed, and the other failed on Debian 12 too |
+| The first 393 end-to-end tests | One failed: in `test_restore_of_the_old_program_raises_the_epochs[0.2]`, a new peer printed nothing for 5 s, at a load of about 80. Not traced |

@@ -8,14 +8,14 @@ shared 32 cores with seven other workloads, at a load of 100 to 290, so real-tim
 | Mechanism | State |
 |---|---|
 | [Witnesses](witness-protocol.md), [rosters](roster-records.md), [certificates](certificates.md) | Built. [Four of five scenarios miss a target or are incomplete](calls-without-directory.md#runs). None ran on real processes. No rival design was built. No run reached the directory's return after hours. A witness sends up to 213 kbit/s in storms, against 50. A refusal by 13 signatures has no model |
-| [Even counts](even-counts.md) | Built. The audit passed on its own seed, at four replicas only on a second run, and on none of five fresh seeds; it showed no lost write. One restart of six took 44.8 s, untraced. The three directories have about 9,800 lines, and only because 131 moved elsewhere |
-| [Debian 13](debian-13.md) | The directory's tests and the upgrade passed there, before even counts and witnesses. The whole of `make test`, and `tools/test_debian_13.sh` as one script, have not run |
+| [Even counts](even-counts.md) | Built. The audit passed on its own seed at each count, and on seven of eight fresh ones; [the eighth](login-order.md#two-late-challenges) was not repeated after its fix. [Slow disks](slow-disks.md) still slow a restart. The three directories have [9,631 lines](migration.md#the-size-of-the-recovery-code) |
+| [Debian 13](debian-13.md) | It builds. [`make test` ran in part](debian-13.md#the-whole-script), with three failures. The upgrade passed before even counts and witnesses |
 | [Administration](administration.md) | Built, without a model, a broken build or a fuzz target. `real-morning` has not run with it. A running session outlives a raised minimum version. `restore` can revive a used token |
 | [Certified stores](certified-stores.md) | A wrongly applied entry is still found only by a comparison. The seeded schedules do not run its rules |
 | [Supernode standing](supernode-standing.md) | The security rows are only narrowed. The eviction rule has no model |
 | [Low rate](low-rate.md) | Slow ends can still drop a call after a pool loss: `split-group-presence` did with seed 2 |
 
-Formats of earlier versions are still converted partly where they are read, not in one `migration` module. A client command is still described once for each interface.
+[Some formats](migration.md) of earlier versions are still handled where they are read. A client command is still described once for each interface.
 
 ## Outside tests
 
@@ -28,7 +28,6 @@ Formats of earlier versions are still converted partly where they are read, not 
 
 No second tester has tried these fixes, the erasure of witnesses, the removal of a hung leader, or the supervisor's TLS server. The 2,005 random outages preceded them. Small finds without a test:
 
-- A forked store can report "replica 1 has entries that replica 1 lacks". `status` prints no `Recovery` line when all replicas are fenced.
 - A suspended or deleted supernode stays listed for about 20 s. A user named like `1.2.3.4` cannot be banned by name. A JWT with `typ: at+jwt` is refused with a message about its signature.
 - A replaced device that starts during an outage reports `sign_in_refused`, not `superseded`.
 
