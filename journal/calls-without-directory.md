@@ -44,7 +44,7 @@ The pool forms within 2 s: 21 of 29 supernodes. The failures of seed 2, by a tra
 | About 15 | The callee was still detached, or the new index lacked its record. One caller's only supernode had not yet found the others |
 | About 6 | An end had lost its state, and needed its password |
 
-Meeting 1% on every seed so needs attachments that exist before the loss, at peers that it spares. That was not built.
+Meeting 1% on every seed so needs attachments that exist before the loss, at peers that it spares. [cold-standby.md](cold-standby.md) continues with that.
 
 ## When the callee asks the witnesses
 

@@ -134,7 +134,6 @@ def test_supernodes_that_are_short_of_cpu_time_do_not_collapse(tmp_path: Path) -
     assert json.loads((tmp_path / "report.json").read_text())["verdict"] == "pass"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/stranded-members.md")
 def test_restart_of_every_supernode_fails_few_calls(tmp_path: Path) -> None:
     settings = ("population.online=1000", "population.accounts=5000", "duration=50s",
                 "traffic.calls_per_user_hour=30")
@@ -142,6 +141,20 @@ def test_restart_of_every_supernode_fails_few_calls(tmp_path: Path) -> None:
                   tmp_path, "--no-history", "--media-sample", "0.1",
                   *(f"--set={setting}" for setting in settings))
     assert load_report(tmp_path)["metrics"]["call_failure_rate"] <= 0.01
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="journal/bug-timeouts-promote-every-candidate.md")
+def test_timeouts_everywhere_promote_at_most_half_of_the_candidates(tmp_path: Path) -> None:
+    event = ('event=[{at="5s", kind="degrade", fraction=1.0, duration="45s", loss=0.35, '
+             'extra_delay=["500ms", "3s"]}]')
+    settings = ("population.online=600", "population.accounts=3000", "duration=50s",
+                "population.eligible_fraction=0.1", event)
+    run_cedarline("simulate", REPOSITORY / "scenarios/cold-start.toml", "--out", tmp_path,
+                  "--probe-sample", "0.01", *(f"--set={setting}" for setting in settings))
+    promoted = {record["device"] for record in load_records(tmp_path)
+                if record.get("role") == "supernode" and record["time_us"] > 0}
+    assert len(promoted) <= 30
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-K16.md")

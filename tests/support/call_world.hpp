@@ -380,6 +380,7 @@ struct CallClient final : CallNode,
 
   const overlay::AddressList& get_attachments() const override { return attachments; }
   std::vector<Address> sample_supernodes(std::size_t) override { return world.supernode_addresses; }
+  std::optional<Address> get_cold_standby() const override { return cold_standby; }
   void report_own_service(TimePoint, const Address&) override {}
   void report_unresponsive(TimePoint, const Address&) override {}
   void report_missing_relay(TimePoint) override {}
@@ -414,6 +415,7 @@ struct CallClient final : CallNode,
   Duration wall_clock_offset{};
   Duration clock_lag{};
   overlay::AddressList attachments;
+  std::optional<Address> cold_standby;
   overlay::AddressList cached_attachments;
   std::optional<UserId> call_party;
   std::uint64_t command_count = 0;
