@@ -120,12 +120,7 @@ void WitnessClient::handle_change(TimePoint now, overlay::Change change) {
 void WitnessClient::send_inquiry(TimePoint now, Request& request) {
   wire::Writer payload;
   witness::write_inquiry(payload, request.inquiry);
-  // Each source asks every witness, so more of them would multiply a burst of rings.
-  const bool is_polling = std::ranges::any_of(request.sources, [&](const Source& source) {
-    return source.has_answered && !source.has_no_roster &&
-           std::ranges::count(list_supernodes(request), source.supernode) > 0;
-  });
-  bool has_new_source = is_polling && now < *request.first_send_time + 1500ms;
+  bool has_new_source = false;
   for (const Address& supernode : list_supernodes(request)) {
     if (std::ranges::count(request.sources, supernode, &Source::supernode) == 0) {
       if (std::exchange(has_new_source, true)) {

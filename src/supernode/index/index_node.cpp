@@ -118,9 +118,6 @@ void IndexNode::run_maintenance(TimePoint now) {
   clients.get_feed().release_updates();
   budget.update_rate(now, context.get_uplink_kbps(),
                      member.estimate_backlog() + clients.get_feed().estimate_backlog());
-  if (host.is_replacing_pool(now)) {
-    budget.use_rate_max();
-  }
   if (context.uplink != nullptr) {
     context.uplink->set_presence_demand_kbps(budget.get_demand_kbps());
   }

@@ -16,7 +16,6 @@ class UplinkBudget {
   /// Call it once in each maintenance_interval. `backlog_size` is in bytes.
   void update_rate(TimePoint now, std::uint32_t uplink_kbps, std::size_t backlog_size);
   /// In bytes a second.
-  void use_rate_max() { rate_ = rate_max_; }
   double get_rate_max() const { return rate_max_; }
   /// Returns how long a new subscriber would wait for its records.
   Duration get_delay() const { return queue_delay_ + transfer_delay_; }
