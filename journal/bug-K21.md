@@ -31,3 +31,5 @@ was at 3.0 s. Only audio to an address that has not answered would be in time, a
 **Test.** `EarlyAnswerTest`; that of the stranger is expected to fail.
 
 **Cost.** A distant caller that is not blocked learns the callee's address up to a second before the ring.
+
+**A third attempt** sends a little audio before the echo, and keeps the hint current: [ring-latency.md](ring-latency.md#distant-calls). The stranger's test now passes.
