@@ -76,3 +76,5 @@ A witness's permit lasts 15 s, so a distant callee asks for one at once.
 
 Two details cost a test each. Sending the confirmation as a new state added two datagrams to every call, so it is sent only if the caller may refuse the date. Repeating the
 caller's acceptance in every state, 3 bytes, pushed `VerySlowUplinkTest` over its 10 s.
+
+Permits later became 3 s long, and the invite got a signed age, so [that call needs no witnesses](ring-latency.md#distant-calls).

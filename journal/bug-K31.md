@@ -30,3 +30,5 @@ as a direct address, relay or router, unless the peer's replicas or supernodes a
 
 Public addresses stay open. The directory could vouch for the other end's IP and for relays, which would leave only other ports of that IP. That was not built: it needs
 an address in each session row, and a call could not move to a new network or relay while the directory is down.
+
+A distant call also sends [up to 25 packets of audio](ring-latency.md#distant-calls) to the source of an authentic probe before its echo, so an end that can forge its source can aim those too.

@@ -39,3 +39,5 @@ No benchmark was run again, although those of relayed calls use this option.
 
 **Open.** The ring takes about nine round trips by count, not four. Calls connect at 400 ms and fail at 700 ms, where they used to ring (`ExpectedFailureConnectsAtRoundTripsOf700Milliseconds`).
 A forwarded notice could carry the relay's cookie for the proxy, which would save two.
+
+That and a second reply [were built later](ring-latency.md#the-relay-only-caller), and the test at 700 ms passes.

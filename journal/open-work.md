@@ -40,7 +40,8 @@ No second tester has tried these fixes, the erasure of witnesses, the removal of
 ## Worse than 0.2
 
 - A takeover waits up to 15.9 s if witnesses have restarted, or have signed for that user.
-- A `--relay-only` caller fails at round trips of 700 ms, and costs supernodes 34 datagrams instead of 14. A link handshake verifies two signatures.
+- Ring permits last 3 s, not 2 s, and more calls have late audio when a supernode dies during the ring: [the costs](call-datagrams.md).
+- A `--relay-only` caller fails at round trips above about 740 ms, and costs supernodes 21 datagrams instead of 14. A link handshake verifies two signatures.
 - `sharp-storm` on its own seed had an `audio_gap_p99` of 1.1 s, against a bound of 1 s. Seeds 3 and 4 passed. Not traced.
 - Not measured again: with every uplink at 256 kbit/s, presence violations rose from 2,700 to 7,000. `thin-pool-presence` with seed 2 failed 1.08% of calls instead of none.
   `relay-capacity` failed 24 to 38% of calls with `--media-sample 0.1`.

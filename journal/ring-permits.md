@@ -56,3 +56,5 @@ that takeover to one renewal interval, 20 s. It does nothing after a crash.
 
 The price of permits is the first row: nearly every call that is dialled during a loss of quorum
 fails. Established calls and presence continue.
+
+The lifetime later became [3 s](call-datagrams.md).
