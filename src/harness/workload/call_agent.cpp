@@ -172,8 +172,7 @@ void CallAgent::dial_arrival() {
 }
 
 void CallAgent::dial_traffic_call(const Redial& attempt) {
-  dial_user(attempt.user, {.purpose = CallPurpose::traffic}, attempt.is_media_sampled);
-  call_->attempt = attempt;
+  dial_user(attempt.user, {.purpose = CallPurpose::traffic}, attempt);
 }
 
 void CallAgent::schedule_redial() {
@@ -195,11 +194,12 @@ void CallAgent::dial_redial() {
 }
 
 void CallAgent::dial_probe(const host_message::ProbeRequest& request) {
-  dial_user(device_.get_workload().population.get_profile(request.target).user, request, false);
+  dial_user(device_.get_workload().population.get_profile(request.target).user, request, {});
 }
 
 void CallAgent::dial_user(UserIndex user, const host_message::ProbeRequest& request,
-                          bool is_media_sampled) {
+                          const Redial& attempt) {
+  const bool is_media_sampled = attempt.is_media_sampled;
   CallType type = is_media_sampled ? CallType::sampled : CallType::muted;
   if (request.purpose != CallPurpose::traffic) {
     type = CallType::probe;
@@ -212,6 +212,8 @@ void CallAgent::dial_user(UserIndex user, const host_message::ProbeRequest& requ
                                       .is_caller = true,
                                       .probe = request,
                                       .hang_up_time = device_.get_time() + ring_timeout});
+  // The peer may refuse the command at once, which ends the call.
+  call_->attempt = attempt;
   const auto is_listed = [&](UserIndex owner, UserIndex contact) {
     return std::ranges::binary_search(
         device_.get_workload().population.get_contact_graph().list_contacts(owner), contact);

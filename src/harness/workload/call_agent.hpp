@@ -60,7 +60,7 @@ class CallAgent {
   /// Call when the current call has failed.
   void schedule_redial();
   void dial_redial();
-  void dial_user(UserIndex user, const host_message::ProbeRequest& request, bool is_media_sampled);
+  void dial_user(UserIndex user, const host_message::ProbeRequest& request, const Redial& attempt);
   void send_call_command(CommandKind kind);
   void charge_relay();
   void send_frame();
