@@ -263,6 +263,7 @@ TimePoint IncomingCall::get_ring_deadline() const {
 bool IncomingCall::is_ring_due(Schedule& schedule) const {
   return schedule.now < permits_.get_ring_start_limit() && is_fresh(schedule.now) &&
          can_notify_caller(schedule.now) &&
+         schedule.is_due(context.directory.get_ring_hold_end()) &&
          (expects_prompt_path() || connection->is_ready_for_audio(schedule) ||
           (schedule.is_due(get_ring_deadline()) && !connection->is_refused_by_relays()));
 }

@@ -262,7 +262,7 @@ TEST_F(RestoredSessionTest, CommandsAtTheStartWaitForTheReplacementAfterAPasswor
   }
 }
 
-TEST_F(RestoredSessionTest, ExpectedFailureCallThatArrivesDuringAReplacementRingsTheNewSession) {
+TEST_F(RestoredSessionTest, CallThatArrivesDuringAReplacementRingsTheNewSession) {
   network.filter = [](Packet& packet) {
     if (directory::has_type(packet.datagram, directory::DatagramType::resume_request)) {
       packet.extra_delay = 1s;
