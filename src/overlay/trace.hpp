@@ -30,6 +30,9 @@ struct DirectoryAttemptStarted {
 /// A datagram of an attempt, or a probe of a replica, is about to be sent, directly or by a tunnel.
 struct DirectoryDatagramSent {};
 
+/// The directory has granted a resume. `signed_in` may have been reported long before.
+struct ResumeGranted {};
+
 struct AttachmentsChanged {
   AddressList supernodes;
   bool has_primary = false;  ///< False while every attachment is a standby.
@@ -63,8 +66,8 @@ struct ServiceRefused {
   Cause cause{};
 };
 
-using Trace =
-    std::variant<DirectoryAttemptStarted, DirectoryDatagramSent, AttachmentsChanged, CallAnswered,
-                 MediaPathChanged, AudioRateChanged, OverloadExit, ServiceRefused, Activity>;
+using Trace = std::variant<DirectoryAttemptStarted, DirectoryDatagramSent, ResumeGranted,
+                           AttachmentsChanged, CallAnswered, MediaPathChanged, AudioRateChanged,
+                           OverloadExit, ServiceRefused, Activity>;
 
 }  // namespace cedarline::overlay

@@ -6,6 +6,7 @@
 #include "harness/checker/metrics/missed_call_lag.hpp"
 #include "harness/checker/metrics/network_traffic.hpp"
 #include "harness/checker/metrics/recovery_time.hpp"
+#include "harness/checker/metrics/resume_wait.hpp"
 #include "harness/checker/metrics/takeover_wait.hpp"
 #include "harness/checker/metrics/time_to_callable.hpp"
 #include "harness/checker/metrics/witness_activity.hpp"
@@ -43,8 +44,8 @@ struct Checker::Analyzers {
         std::tie(durability, sign_in_deadline, single_session, takeover_deadline, no_stale_ring,
                  call_continuity, storm_recovery, presence_lag, call_occupancy, call_setup,
                  audio_quality, time_to_callable, orphan_recovery, supernode_pool, directory_load,
-                 recovery_time, takeover_wait, missed_call_lag, witness_activity, network_traffic,
-                 client_counts, clock_agreement, verdict_rules));
+                 recovery_time, takeover_wait, resume_wait, missed_call_lag, witness_activity,
+                 network_traffic, client_counts, clock_agreement, verdict_rules));
   }
 
   void advance_time(Duration time) {
@@ -111,6 +112,7 @@ struct Checker::Analyzers {
   DirectoryLoad directory_load{state};
   RecoveryTime recovery_time{state, supernode_pool, directory_load};
   TakeoverWait takeover_wait{state};
+  ResumeWait resume_wait{state};
   MissedCallLag missed_call_lag{state};
   WitnessActivity witness_activity{state};
   NetworkTraffic network_traffic{state};

@@ -376,6 +376,8 @@ struct MediaPathChanged {
 
 struct OverloadExit {};
 
+struct ResumeGranted {};
+
 }  // namespace record
 
 struct Record {
@@ -391,7 +393,7 @@ struct Record {
       record::MediaPathChanged, record::OverloadExit, record::VerificationsReused,
       record::StartProbeOpened, record::LinkDescribed, record::AudioImpaired,
       record::WitnessSampled, record::WitnessRolledBack, record::ActionsDelayed,
-      record::MachineFrozen, record::MissedCallSeen>;
+      record::MachineFrozen, record::MissedCallSeen, record::ResumeGranted>;
 
   /// The harness's true time (not a peer's drifting clock) since an origin that all processes and
   /// hosts of the run share. It may be negative. Histories keep whole microseconds.

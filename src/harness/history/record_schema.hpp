@@ -265,6 +265,9 @@ template <>
 inline constexpr auto schema<OverloadExit> = Schema("overload_exit");
 
 template <>
+inline constexpr auto schema<ResumeGranted> = Schema("resume_granted");
+
+template <>
 inline constexpr auto schema<StartProbeOpened> = Schema("start_probe_opened");
 
 }  // namespace cedarline::harness::record

@@ -43,6 +43,8 @@ inline constexpr auto metric_catalog = std::to_array<MetricDefinition>({
     {"recovery_time", MetricUnit::seconds},
     {"surge_recovery_time", MetricUnit::seconds},
     {"time_to_sign_in_p95", MetricUnit::seconds},
+    {"resume_wait_p50", MetricUnit::seconds},
+    {"resume_wait_max", MetricUnit::seconds},
     {"takeover_wait_p50", MetricUnit::seconds},
     {"takeover_wait_p99", MetricUnit::seconds},
     {"takeover_wait_max", MetricUnit::seconds},

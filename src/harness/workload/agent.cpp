@@ -209,6 +209,8 @@ void Agent::handle_trace(const overlay::Trace& trace) {
     calls_.handle_rate_change(*rate);
   } else if (std::holds_alternative<overlay::OverloadExit>(trace)) {
     device_.add_record(record::OverloadExit{});
+  } else if (std::holds_alternative<overlay::ResumeGranted>(trace)) {
+    device_.add_record(record::ResumeGranted{});
   }
 }
 

@@ -263,6 +263,9 @@ void Session::start_granted_session(TimePoint now, const directory::SignInGrant&
 
 void Session::handle_grant(TimePoint now, const directory::SignInGrant& grant) {
   may_restore_session_ = false;
+  if (!grant.device) {
+    context_.observer.handle_trace(overlay::ResumeGranted{});
+  }
   // From its first grant on, a copied or moved state directory is an installation of its own.
   DeviceRecord record = device_store_.get_record();
   const std::uint64_t installation_id =
