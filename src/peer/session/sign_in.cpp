@@ -26,8 +26,8 @@ constexpr std::uint32_t paced_attempt_count_max = 11;
 constexpr std::uint32_t paced_attempts_per_fallback = 4;
 /// A resume that nobody waits for spreads a large network's attempts over at most this time.
 constexpr Duration background_backoff_max = 4min;
-/// With 200 clients for each supernode, a directory that returns gets 20,000 resumes a second.
-constexpr Duration background_backoff_per_supernode = 20ms;
+/// With 200 clients for each supernode, a directory that returns gets 2,000 resumes a second.
+constexpr Duration background_backoff_per_supernode = 200ms;
 /// The delay without Policy::jittered_backoff.
 constexpr Duration fixed_backoff = 1s;
 /// An attempt that ends within this time of a reconnection is repeated without a back-off.
