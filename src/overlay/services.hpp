@@ -82,6 +82,8 @@ struct SessionInfo {
   Confirmation confirmation = Confirmation::directory;
   /// ContactAccess::epoch_floor at the grant.
   std::uint32_t epoch_floor = 0;
+  /// False only if the grant has said so.
+  bool may_have_blocks = true;
   /// At the grant.
   bool has_unread_inbox = false;
 };

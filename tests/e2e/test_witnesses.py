@@ -95,6 +95,7 @@ def test_calls_ring_without_the_directory_but_never_on_a_replaced_device(
         old_eve = network.start_peer("eve")
         assert not ring_and_hang_up(old_eve, bob, "bob")
         assert not ring_and_hang_up(ann, old_eve, "eve")
+        old_eve.wait_for_event("superseded", RECOVERY_TIMEOUT)
         assert old_eve.list_events("signed_in") == []
         assert old_eve.list_events("ringing") == []
         assert {event["user"] for event in bob.list_events("ringing")} == {"ann"}

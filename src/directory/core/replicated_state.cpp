@@ -55,9 +55,10 @@ std::uint64_t get_installation_id(const SignInCommand& command) {
   return command.certificate ? command.certificate->installation_id : 0;
 }
 
-bool has_block(const proto::ListChanges& changes) {
+/// If strangers are blocked, the removal of a contact refuses a caller too.
+bool has_revocation(const proto::ListChanges& changes) {
   return std::ranges::any_of(changes.changes(), [](const proto::ListChange& change) {
-    return change.is_block_list() && !change.is_removal();
+    return change.is_block_list() != change.is_removal();
   });
 }
 
@@ -566,7 +567,8 @@ void ReplicatedState::apply_write(SessionRow& row, const proto::Command& command
   }
   row.list_version = account.list_version;
   row.has_blocked_users = account.blocked.empty() ? 0 : 1;
-  if (account.list_version != old_list_version && has_block(command.change_lists())) {
+  if (account.list_version != old_list_version && !account.blocked.empty() &&
+      has_revocation(command.change_lists())) {
     const std::uint32_t offset = std::max(account.version_offset, version_offsets_.minimum);
     rosters_.add_list_floor({.user = row.user,
                              .login_epoch = row.epoch,

@@ -316,7 +316,10 @@ overlay::StoredBlock ListSynchronizer::find_stored_block(UserId user) const {
   if (!is_book_current() || is_block_uncertain(user)) {
     return {};
   }
-  const std::uint32_t list_version = book_.get_header().list_version;
+  // The witnesses may know of the uncertain changes, whose users are screened here.
+  const auto list_version =
+      static_cast<std::uint32_t>(book_.get_header().list_version + open_change_count_ +
+                                 book_.get_table()->get_unconfirmed_changes().size());
   if (book_.is_blocked(user)) {
     return {present, list_version};
   }
@@ -357,6 +360,10 @@ void ListSynchronizer::handle_list(TimePoint now, overlay::ContactList list) {
   if (list.has_retired_presence_key &&
       key_replacement_limiter_.try_consume(now, key_replacement_rate)) {
     replace_presence_key(now);
+  }
+  // Until they are stored, a restart in an outage would leave the device without current lists.
+  if (!is_book_current()) {
+    cache_.schedule_immediate_store(now);
   }
   set_own_access(now, {list.epoch_floor, list.list_version, list.own_presence_key});
   if (std::exchange(may_lack_change_, false) || !is_book_current()) {

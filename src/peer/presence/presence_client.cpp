@@ -28,6 +28,9 @@ PresenceClient::PresenceClient(overlay::Context& context, overlay::DirectoryServ
       }) {}
 
 void PresenceClient::handle_command(TimePoint now, CommandId id, const Command& command) {
+  if (command.kind != CommandKind::set_presence && command.kind != CommandKind::list_contacts) {
+    granted_blocks_ = GrantedBlocks::changed;
+  }
   if (command.kind == CommandKind::set_presence) {
     set_presence(now, id, command.presence);
   } else if (command.kind == CommandKind::list_contacts) {
@@ -138,6 +141,15 @@ bool PresenceClient::try_admit_caller(TimePoint now, UserId caller) {
 }
 
 // A cached contact may be the name of a deleted account, whose successor is a stranger.
+overlay::StoredBlock PresenceClient::find_stored_block(UserId user) const {
+  const overlay::SessionInfo* session = directory_.get_session();
+  if (granted_blocks_ == GrantedBlocks::none && session != nullptr &&
+      !synchronizer_.is_book_current()) {
+    return {overlay::StoredBlock::State::absent, session->list_version};
+  }
+  return synchronizer_.find_stored_block(user);
+}
+
 bool PresenceClient::may_be_blocked(UserId user) const {
   return synchronizer_.has_unread_changes() || book_.is_blocked(user) || book_.blocks_strangers();
 }
@@ -210,6 +222,11 @@ void PresenceClient::handle_change(TimePoint now, overlay::Change change) {
   using enum overlay::Change;
   chosen_presence_.flush_commands(now);
   if (const overlay::SessionInfo* session = directory_.get_session();
+      (change == signed_in || change == session_resumed) && session != nullptr &&
+      granted_blocks_ != GrantedBlocks::changed) {
+    granted_blocks_ = session->may_have_blocks ? GrantedBlocks::unknown : GrantedBlocks::none;
+  }
+  if (const overlay::SessionInfo* session = directory_.get_session();
       change == signed_in && session != nullptr) {
     synchronizer_.start_session(now, *session);
     synchronizer_.schedule_key_check(now);
@@ -254,6 +271,9 @@ void PresenceClient::handle_timeout(TimePoint now) {
     if (!book_.get_held_version(*call_party_)) {
       connection_.mark_subscription_changed(now, *call_party_);
     }
+  }
+  if (granted_blocks_ == GrantedBlocks::none && synchronizer_.is_book_current()) {
+    granted_blocks_ = GrantedBlocks::unknown;
   }
   synchronizer_.handle_timeout(now);
   if (own_record_.poll_timeout() <= now && own_record_.handle_timeout(now)) {

@@ -46,9 +46,7 @@ class PresenceClient final : public overlay::Component,
   bool is_known_stranger(UserId user) const override {
     return synchronizer_.is_book_current() && !book_.may_have_access(user);
   }
-  overlay::StoredBlock find_stored_block(UserId user) const override {
-    return synchronizer_.find_stored_block(user);
-  }
+  overlay::StoredBlock find_stored_block(UserId user) const override;
   std::string load_display_name(UserId contact) const override {
     return presence::DisplayNameCache(context_.state_store, book_.get_owner()).find_name(contact);
   }
@@ -105,6 +103,10 @@ class PresenceClient final : public overlay::Component,
   presence::ChosenPresence chosen_presence_;
   /// Of the latest sign_in command, until its session starts.
   std::optional<Presence> initial_presence_;
+  /// From a grant that shows no block until the lists are read. A list command prevents it for
+  /// good.
+  enum class GrantedBlocks : std::uint8_t { unknown, none, changed };
+  GrantedBlocks granted_blocks_ = GrantedBlocks::unknown;
   std::optional<UserId> call_party_;
   presence::Version call_party_version_;
   /// When the subscription of call_party_ is due; no_deadline once it has been made.

@@ -230,6 +230,7 @@ overlay::SessionInfo Session::describe_grant(const directory::SignInGrant& grant
           .is_resumed = !grant.device,
           .presence_epoch = grant.presence_epoch,
           .epoch_floor = grant.epoch_floor,
+          .may_have_blocks = grant.has_blocked_users,
           .has_unread_inbox = grant.has_unread_inbox};
 }
 

@@ -148,6 +148,39 @@ TEST_F(WitnessedRestartTest, DeviceWithABlockRingsForOtherCallers) {
   EXPECT_EQ(get_outcome(bob->run_command({call, "ann"})), ok);
 }
 
+/// The directory fails between the grant of a new device and its first read of the lists.
+class SessionWithoutListsTest : public WitnessedRestartTest {
+ protected:
+  WholePeer& add_device_before_outage() {
+    WholePeer& device = add_user("ann");
+    kill_replicas();
+    network.run_for(presence_lag_max);
+    EXPECT_FALSE(device.records.contains(overlay::StateKey::contacts));
+    return device;
+  }
+};
+
+TEST_F(SessionWithoutListsTest, RingsIfItsUserHasBlockedNobody) {
+  add_device_before_outage();
+  EXPECT_EQ(get_outcome(bob->run_command({call, "ann"})), ok);
+}
+
+TEST_F(SessionWithoutListsTest, DoesNotRingForABlockedCaller) {
+  ann->start_process();
+  ASSERT_EQ(get_outcome(ann->run_command({block_user, "bob"})), ok);
+  ann->kill_process();
+  const WholePeer& device = add_device_before_outage();
+  EXPECT_NE(get_outcome(bob->run_command({call, "ann"})), ok);
+  EXPECT_EQ(device.count_events(EventKind::ringing), 0);
+}
+
+// journal/bug-session-without-lists.md
+TEST_F(SessionWithoutListsTest, ExpectedFailureSeesAndShowsPresence) {
+  const WholePeer& device = add_device_before_outage();
+  EXPECT_EQ(get_shown_presence(), Presence::online);
+  EXPECT_EQ(device.count_events(EventKind::presence_changed), 1);
+}
+
 TEST_F(WitnessedRestartTest, FormerContactDoesNotRingAnInvisibleUser) {
   ann->start_process();
   ASSERT_EQ(get_outcome(ann->run_command({.kind = set_presence, .presence = Presence::invisible})),
