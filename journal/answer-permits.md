@@ -63,7 +63,7 @@ Three alternatives were rejected by reasoning:
 | The directory sends the permit to the caller too | The caller's audio still starts after one and a half round trips |
 
 **What is weaker.** If both machines are paused together with all their clocks, and the user logs in elsewhere meanwhile, the caller hears the replaced session until
-the refusal arrives. If no source answers within 0.7 s, `answer` succeeds too (`PAUSED_CALLER`). With one machine paused, nothing is weaker.
+the refusal arrives. If no source answers within 0.7 s, `answer` succeeds too (`PAUSED_CALLER`, and `ExpectedFailureReplacedSessionCannotAnswerACallerThatWasPausedWithIt`). With one machine paused, nothing is weaker.
 
 **Wrong guess.** I expected the date to cover every round trip up to 1 s. It needs the timestamp's transit, the permit's age and the answer's transit to fit into 2 s. The
 first permits are dated by the invite, which a stranger sends only after a lookup. At round trips of 800 ms the caller therefore refuses an answer that comes within about 1.5 s of the ring.

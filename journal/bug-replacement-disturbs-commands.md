@@ -16,10 +16,15 @@ Keeping the waiting requests for the new session: the contact book ignores the r
 
 **Cost.** While a replacement is pending and the directory is silent, a shutdown or a call waits for the open attempt, up to 4.5 s.
 
-## A ring during the replacement (open)
+## A ring during the replacement
 
-A replacement starts only without a call, but the old session rings until the directory has granted it. That call then ends, with
-`superseded` at the callee and `remote_restarted` at the caller. The window is one round trip after `change_password`, or the wait for the fence.
-A fix must hold the invite for the new session, and still ring through witnesses if the directory does not answer.
+A replacement starts only without a call, but the old session rang until the directory had granted it. That call then ended, with
+`superseded` at the callee and `remote_restarted` at the caller.
 
-**Test.** `RestoredSessionTest.ExpectedFailureCallThatRingsDuringAReplacementContinues`.
+**Fix.** No ring starts in the first 2 s of an attempt. The caller already repeats its invite when a callee's session ends during the setup, so the new session rings. After 2 s the witnesses
+still have time to ring the old one. Ignoring invites instead would have missed a setup that began before the attempt.
+
+**What remains** is a grant that comes later than that. The device cannot tell a slow directory from a dead one, and must ring in an outage. Once the replacement has committed, the other end must end
+the call, because a copy with the old certificate could be holding it: the two have the same key. While the replacement waits for its fence, calls to the device fail cleanly.
+
+**Tests.** `CallThatArrivesDuringAReplacementRingsTheNewSession` was the expected failure. `DeviceRingsWhileTheReplacementOfItsCertificateIsUnanswered` guards the other side.

@@ -66,6 +66,8 @@ against a target of 0.5%.
 
 ## Runs
 
+[Later changes and runs](outage-storms.md) trace these misses.
+
 All are simulated, on a machine that was too busy to finish the long ones. A run that was stopped has the verdict `invalid`. Seeds from 101 on were not used for any change.
 Those marked † lack the last changes to the search for candidates.
 

@@ -77,7 +77,7 @@ the witnesses' highest ticket both stop such a device too. The fence is the only
 |---|---|
 | Seven schedules: a user's only device was told `not_signed_in` | A restart after a password change whose outcome it did not know. Fixed; the seeds pass |
 | One: a stranger rang an invisible user | The checker was wrong: the two had dialled each other |
-| The broken builds' own scenario: every takeover was refused from 140 s on | Under 70% loss the directory abandoned a successor every 2 s. A witness keeps 16 memberships and forgets the oldest, which was the live roster, for good. The directory now backs off, so by calculation it takes half an hour. The witness now forgets rosters without a lease first. **Open** after its restart, which ends every lease: `MembershipLimitTest`. The first guess, that absent members were no longer polled, was wrong |
+| The broken builds' own scenario: every takeover was refused from 140 s on | Under 70% loss the directory abandoned a successor every 2 s. A witness keeps 16 memberships and forgets the oldest, which was the live roster, for good. The directory now backs off, so by calculation it takes half an hour. The witness now forgets rosters without a lease first. A restart ended every lease, so it now stores that a roster has had one (`MembershipLimitTest`). The first guess, that absent members were no longer polled, was wrong |
 
 The schedules judge only safety, so they could not have shown the last. In 78 of the 2,005, a takeover still waited at the end. Of 31 such schedules that were read, 30 had lost a replica or
 the state of many witnesses, after which the design waits for an operator or a lease.

@@ -7,7 +7,7 @@ shared 32 cores with seven other workloads, at a load of 100 to 290, so real-tim
 
 | Mechanism | State |
 |---|---|
-| [Witnesses](witness-protocol.md), [rosters](roster-records.md), [certificates](certificates.md) | Built. [Four of five scenarios miss a target or are incomplete](calls-without-directory.md#runs). None ran on real processes. No rival design was built. No run reached the directory's return after hours. A witness sends up to 213 kbit/s in storms, against 50. A refusal by 13 signatures has no model |
+| [Witnesses](witness-protocol.md), [rosters](roster-records.md), [certificates](certificates.md) | Built. [`slow-replica-links` still misses its target](outage-storms.md#runs), and few seeds ran on the last code. No rival design was built. A refusal by 13 signatures has no model, and neither have the floors' list versions and installations |
 | [Even counts](even-counts.md) | Built. The audit passed on its own seed at each count, and on seven of eight fresh ones; [the eighth](login-order.md#two-late-challenges) was not repeated after its fix. [Slow disks](slow-disks.md) still slow a restart. The three directories have [9,631 lines](migration.md#the-size-of-the-recovery-code) |
 | [Debian 13](debian-13.md) | It builds. [`make test` ran in part](debian-13.md#the-whole-script), with three failures. The upgrade passed before even counts and witnesses |
 | [Administration](administration.md) | Built, without a model, a broken build or a fuzz target. `real-morning` has not run with it. A running session outlives a raised minimum version. `restore` can revive a used token |
@@ -22,14 +22,13 @@ shared 32 cores with seven other workloads, at a load of 100 to 290, so real-tim
 | Topic | Minutes | Result | Not tried |
 |---|---|---|---|
 | Directory, 3 to 6 replicas, stores, histories | 31 | No lost write in 55 runs with 34,000 writes. The audit's outages of 18 s came from its own router, short of CPU time. Three more audits at four replicas failed, mostly through two faults of the audit's checker, now fixed | Real power loss, EIO, witnesses during `restore` |
-| Witnesses | 33 | No stale ring. [Five open finds](bug-outage-finds.md), one fixed | Delay, loss, lease expiry, splits |
+| Witnesses | 33 | No stale ring. [Six finds](bug-outage-finds.md), five fixed | Delay, loss, lease expiry, splits |
 | Accounts, invisible users | 28 | Six finds fixed, two of them leaks. [Three open](bug-revocation-leftovers.md) | Partitions, `restore`, the library, size limits |
 | Sessions | 26 | Three finds fixed, two open; all concern password changes or copied state | Power loss, partitions, a program written for 0.2 |
 
 No second tester has tried these fixes, the erasure of witnesses, the removal of a hung leader, or the supervisor's TLS server. The 2,005 random outages preceded them. Small finds without a test:
 
 - A suspended or deleted supernode stays listed for about 20 s. A user named like `1.2.3.4` cannot be banned by name. A JWT with `typ: at+jwt` is refused with a message about its signature.
-- A replaced device that starts during an outage reports `sign_in_refused`, not `superseded`.
 
 ## Guarantees that are weaker than before witnesses
 
@@ -39,7 +38,7 @@ No second tester has tried these fixes, the erasure of witnesses, the removal of
 
 ## Worse than 0.2
 
-- A takeover waits up to 15.9 s if witnesses have restarted, or have signed for that user.
+- A takeover waits up to 15.9 s if witnesses have signed for that user, or before a restart for one of its bucket.
 - Ring permits last 3 s, not 2 s, and more calls have late audio when a supernode dies during the ring: [the costs](call-datagrams.md).
 - A `--relay-only` caller fails at round trips above about 740 ms, and costs supernodes 21 datagrams instead of 14. A link handshake verifies two signatures.
 - `sharp-storm` on its own seed had an `audio_gap_p99` of 1.1 s, against a bound of 1 s. Seeds 3 and 4 passed. Not traced.
