@@ -96,5 +96,7 @@ Other scenarios at 0a53627b, one run each:
 |---|---|---|---|---|---|---|
 | `broken-release` | 101 | pass | 1 of 3,832 | 3.81 s | 1.87 s | 0.527 s |
 | `sharp-storm` | 2 | pass | 0 of 1,705 | 0.983 s | 1.13 s | 0.678 s |
+| `redial-morning` | 101 | pass | 9 of 9,732 | 5.22 s | 1.82 s | 0.75 s |
+| `flaky-pool`, 5,000 clients | 1 | pass | 0 of 353 | 1.18 s | 0.763 s |  |
 
 `broken-release` had been fixed by [audits](supernode-standing.md). Before cold standbys, `redial-morning` with 10,000 clients failed 6 of 4,993 calls on seed 1, and was normal as soon as its surge ended.
