@@ -98,5 +98,6 @@ Other scenarios at 0a53627b, one run each:
 | `sharp-storm` | 2 | pass | 0 of 1,705 | 0.983 s | 1.13 s | 0.678 s |
 | `redial-morning` | 101 | pass | 9 of 9,732 | 5.22 s | 1.82 s | 0.75 s |
 | `flaky-pool`, 5,000 clients | 1 | pass | 0 of 353 | 1.18 s | 0.763 s |  |
+| `cascade`, 10,000 clients | 1 | pass | 0 of 307 | 1.09 s | 3.48 s | 0.263 s |
 
 `broken-release` had been fixed by [audits](supernode-standing.md). Before cold standbys, `redial-morning` with 10,000 clients failed 6 of 4,993 calls on seed 1, and was normal as soon as its surge ended.
