@@ -14,7 +14,7 @@ constexpr Duration recent_commit_age_max = 2500ms;
 /// are repeated.
 constexpr std::size_t in_flight_window_size = 4;
 /// A commit takes a round trip to the leader and one to its quorum. More than this is no distance.
-constexpr Duration base_latency_max = 600ms;
+constexpr Duration base_latency_max = 1500ms;
 /// The batch interval grows to keep the batches of one base latency below this number.
 constexpr int base_batch_count_max = 10;
 constexpr std::size_t waiting_count_max = 256;
@@ -65,7 +65,10 @@ void Proposer::update_batch_interval(TimePoint now, bool is_saturated) {
   // A multiple, so that the ticks of all replicas coincide.
   Duration base_interval = config_.batch_interval;
   if (base_interval > 0s) {
-    base_interval *= 1 + get_base_latency() / (base_batch_count_max * base_interval);
+    // Beyond that the window grows instead: the interval must stay below batch_open_duration_max.
+    const Duration latency =
+        std::min(get_base_latency(), base_batch_count_max * saturated_batch_interval);
+    base_interval *= 1 + latency / (base_batch_count_max * base_interval);
   }
   batch_interval_ = std::max<Duration>({base_interval, is_busy_ ? busy_batch_interval : 0ms,
                                         is_saturated ? saturated_batch_interval : 0ms});

@@ -93,7 +93,7 @@ TEST_P(DistantLogTest, RepeatsAllLostBatchesTogetherAfterAnElection) {
   EXPECT_LE(unanswered_count, (GetParam() + 200ms) / request_interval);
 }
 
-INSTANTIATE_TEST_SUITE_P(Latencies, DistantLogTest, testing::Values(100ms, 200ms, 310ms));
+INSTANTIATE_TEST_SUITE_P(Latencies, DistantLogTest, testing::Values(100ms, 200ms, 310ms, 1200ms));
 
 }  // namespace
 }  // namespace cedarline::directory
