@@ -155,16 +155,12 @@ void DirectoryFallback::update_requests(TimePoint now) {
   const auto is_hinted = [this](const Attachment& entry) {
     return entry.is_healthy() && absl::c_linear_search(attachments_.location_hint, entry.address);
   };
-  const std::size_t hinted_count = attachments_.count_entries(is_hinted);
   // A lookup in the index takes a round trip more than a hint, and would make a distant ring late.
-  // So a distant client keeps two attachments in its hint, one of which may fail unnoticed.
-  const bool is_hint_thin =
-      context_.links.get_typical_rtt().get_rtt() > indexed_rtt_max &&
-      hinted_count < std::min<std::size_t>(2, attachments_.count_entries(&Attachment::is_healthy));
-  const bool is_hint_stale =
-      is_attached && context_.config.policy.location_hints &&
-      (is_hint_thin || (failure_count_ < attachments_max ? attachments_.count_locatable_entries(now)
-                                                         : hinted_count) == 0);
+  const bool relies_on_index = failure_count_ < attachments_max &&
+                               context_.links.get_typical_rtt().get_rtt() <= indexed_rtt_max;
+  const bool is_hint_stale = is_attached && context_.config.policy.location_hints &&
+                             (relies_on_index ? attachments_.count_locatable_entries(now)
+                                              : attachments_.count_entries(is_hinted)) == 0;
   if (is_attached) {
     update_notice_holders(now, is_hint_stale);
   }

@@ -83,20 +83,18 @@ TEST_F(AttachmentsTest, UpdatesAHintWhoseSupernodesItHasLostOneByOne) {
 }
 
 // A caller that finds it only in the index would ring late.
-TEST_F(AttachmentsTest, DistantClientKeepsTwoAttachmentsInItsHint) {
+TEST_F(AttachmentsTest, DistantClientUpdatesAHintThatOnlyTheIndexWouldReplace) {
   add_supernodes(8);
   network.one_way_delay = 400ms;
   Machine& client = add_attached_client();
-  const overlay::AddressList attachments = client.get_attachments();
-  for (std::size_t index = 0; index < 2; ++index) {
-    get_machine(attachments.at(index)).peer.reset();
+  // A drain is no failure, so a near client would rely on the index.
+  for (const Address& address : overlay::AddressList(client.get_attachments())) {
+    get_machine(address).peer->handle_change(network.now, overlay::Change::shutdown_requested);
     network.run_for(1min);
   }
-  EXPECT_GE(std::ranges::count_if(client.get_attachments(),
-                                  [&](const Address& address) {
-                                    return std::ranges::count(last_fetch_attachments, address) > 0;
-                                  }),
-            2);
+  EXPECT_GE(fetch_count, 1);
+  EXPECT_THAT(last_fetch_attachments,
+              testing::Contains(testing::AnyOfArray(client.get_attachments())));
 }
 
 TEST_F(AttachmentsTest, WorksWithASingleSupernode) {
