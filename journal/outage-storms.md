@@ -54,6 +54,10 @@ Seeds 101 to 103 went from 4, 2 and 3 failed calls to 1, 1 and 3, before the sec
 and a fence, 3.4 s, and a call fails if it does not ring in 3 s. The others are restored sessions whose link has just come up, on a busy CPU. **Not built:** a challenge without a read barrier, and accepting an
 answer that arrives just after its attempt's deadline.
 
+Fresh seeds did not confirm that gain, and seed 303 broke `presence_lag`: a new device saw no presence for 60.6 s. I guessed that its list read preempted itself, and a test disproved that.
+A trace of a smaller run showed reads that were refused with `overloaded`, up to five times in a row. The proposer took at most 600 ms of a commit for distance, so batches queued behind its window, and the replica
+shed list reads. The limit is now 1.5 s (`DistantLogTest` at 1,200 ms). Raising it alone let the batch interval exceed a batch's open time, and that test failed. The trace was not repeated.
+
 ## The directory's return
 
 The history could not show when a confirmed session resumes, so it has the record `resume_granted` and the metric `resume_wait_max`. In a run of `long-outage` before these changes (seed 201), all 9,355 calls
@@ -64,3 +68,22 @@ It is now 200 ms, still at most 4 minutes. That run was not repeated. Two of its
 because every replica runs a fence that waits.
 
 ## Runs
+
+The machine had a load of 100 to 300, so most runs on the last code were stopped, or smaller.
+
+| Scenario | Seeds | Code | Failed calls | Other bounds |
+|---|---|---|---|---|
+| `slow-replica-links` | 301, 302, 303 | The last | **0.41%, 0.48%, 0.46%**, against 0.1% | Presence within 37 s; witnesses 37 to 40 kbit/s |
+| | The same | Before the proposer's change | **0.72%, 0.29%, 0.28%** | **Presence 60.6 s** with seed 303 |
+| `flash-storm` | 102, 104 | The last row of its table above | 0.34%, 0.18% | Met. Only 104 was fresh |
+| `shared-patch`, 5,000 clients | 301 | Before the proposer's change | 0 of 1,123 | Met; witnesses 9 kbit/s |
+| `long-outage` | 201 | Before all of these changes | None between signed-in clients | Met; witnesses 2.6 kbit/s |
+| | 301, 302, 303 | | Stopped before the directory's return | `resume_wait_max` has no result yet |
+| Random outages | 200 from 50000; 55 from 60000 | With marks; before the proposer's change | | No violation |
+
+| Takeovers | Over 5 s | Median | Longest |
+|---|---|---|---|
+| `flash-storm` | 39 to 56% | 2.6 to 6.4 s | 42 s |
+| `slow-replica-links` | 16 to 47% | 3.7 to 4.9 s | 16 s |
+
+`shared-patch` has no takeovers. The median takeover was not compared with that of a network without witnesses.
