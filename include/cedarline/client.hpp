@@ -180,6 +180,11 @@ class Client {
   Reply place_call(std::string user) {
     return execute_command({.kind = CommandKind::call, .user = std::move(user)});
   }
+  /// Meanwhile hang_up(call_id), from another thread, cancels the dial.
+  Reply place_call(std::string user, CallId call_id) {
+    return execute_command(
+        {.kind = CommandKind::call, .user = std::move(user), .call_id = call_id});
+  }
   Reply answer_call(CallId call_id) {
     return execute_command({.kind = CommandKind::answer, .call_id = call_id});
   }
@@ -190,6 +195,19 @@ class Client {
     return execute_command({.kind = CommandKind::hang_up, .call_id = call_id});
   }
 
+  /// No audio leaves this end, from any source. It can be set before the call connects.
+  Reply set_mute(CallId call_id, bool is_muted) {
+    return execute_command(
+        {.kind = CommandKind::set_mute, .call_id = call_id, .is_muted = is_muted});
+  }
+  /// Stops the audio of both ends of a connected call. The other end gets `call_held`.
+  Reply set_hold(CallId call_id, bool is_held) {
+    return execute_command({.kind = CommandKind::set_hold, .call_id = call_id, .is_held = is_held});
+  }
+  /// For any of the last 20 calls.
+  Reply get_call_report(CallId call_id) {
+    return execute_command({.kind = CommandKind::get_call_report, .call_id = call_id});
+  }
 #pragma GCC diagnostic pop
 
   Reply execute_command(Command command);

@@ -119,6 +119,9 @@ enum class CommandKind : std::uint8_t {
   clear_missed_calls,
   list_contact_requests,
   reject_contact_request,  ///< user
+  set_mute,         ///< call_id, is_muted
+  set_hold,         ///< call_id, is_held
+  get_call_report,  ///< call_id
 };
 
 /// CommandKind lists the fields that each command reads.
@@ -138,6 +141,8 @@ struct Command {
   /// From `cedarline admin issue-token`, or a JSON Web Token of the operator's identity service.
   std::string token;
   CallPolicy call_policy = CallPolicy::anyone;
+  bool is_muted = false;
+  bool is_held = false;
 };
 
 enum class ContactState : std::uint8_t {
@@ -180,6 +185,44 @@ struct CallQuality {
   std::optional<std::chrono::microseconds> round_trip;
 };
 
+enum class CallEndReason : std::uint8_t {
+  hung_up,         ///< By this end.
+  remote_hung_up,  ///< By the other end, before or after the answer.
+  rejected,
+  no_answer,
+  superseded,      ///< A newer login has replaced the session of either end.
+  permit_expired,  ///< The callee could not renew its ring permit.
+  connection_lost,
+  signed_out,
+  remote_restarted,  ///< The other end's process has restarted, and resumed its session.
+};
+
+struct CallStep {
+  std::string name;  ///< Such as "invited" or "connected"; docs/calls.md lists them.
+  std::chrono::milliseconds time{0};  ///< Since CallReport::start_time.
+};
+
+/// The path of this end's audio from `time` on. It is neither direct nor a relay if none delivers.
+struct CallPath {
+  std::chrono::milliseconds time{0};
+  bool is_direct = false;
+  std::string relay;
+};
+
+/// It is the same for a callee that is offline, is invisible or blocks the caller.
+struct CallReport {
+  CallId call_id{};
+  std::string user;  ///< The other end.
+  bool is_incoming = false;
+  std::chrono::system_clock::time_point start_time;  ///< Of the dial, or of the incoming ring.
+  std::vector<CallStep> steps;
+  std::vector<CallPath> paths;
+  std::optional<ErrorCode> error;  ///< Of a dial that has failed.
+  std::optional<CallFailureCause> cause;
+  std::optional<CallEndReason> end_reason;  ///< Of a call that has rung and ended.
+  std::optional<CallQuality> quality;       ///< Of a call that has connected.
+};
+
 struct Status {
   std::string user;  ///< Empty when the device has no session to use or resume.
   bool is_signed_in = false;
@@ -201,6 +244,8 @@ struct Status {
   /// Signed in and attached to a supernode that answers, so that calls can reach this client.
   bool is_callable = false;
   std::optional<CallQuality> call_quality;  ///< Set while a call is connected.
+  bool is_call_muted = false;
+  bool is_call_held = false;  ///< By this end.
 };
 
 /// Every command gets exactly one reply within 5 s. It succeeded unless `error` is set.
@@ -221,18 +266,7 @@ struct Reply {
   std::vector<ContactRequest> requests;  ///< list_contact_requests, the latest first
   /// add_contact: the contact is listed, but a limit has refused the request to that user.
   bool is_request_limited = false;
-};
-
-enum class CallEndReason : std::uint8_t {
-  hung_up,         ///< By this end.
-  remote_hung_up,  ///< By the other end, before or after the answer.
-  rejected,
-  no_answer,
-  superseded,      ///< A newer login has replaced the session of either end.
-  permit_expired,  ///< The callee could not renew its ring permit.
-  connection_lost,
-  signed_out,
-  remote_restarted,  ///< The other end's process has restarted, and resumed its session.
+  CallReport call_report;  ///< get_call_report
 };
 
 enum class EventKind : std::uint8_t {
@@ -246,6 +280,7 @@ enum class EventKind : std::uint8_t {
   role_changed,      ///< role
   missed_call,       ///< user, missed_call
   contact_request,   ///< user, display_name
+  call_held,         ///< call_id, is_held (by the other end)
 };
 
 /// EventKind lists the fields that each event sets.
@@ -261,6 +296,7 @@ struct Event {
   Error error;
   std::string display_name;
   MissedCall missed_call;
+  bool is_held = false;
 };
 
 /// Each returns the enumerator's name, as the JSON interface spells it.

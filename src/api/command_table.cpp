@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "api/call_report.hpp"
 #include "api/inbox_replies.hpp"
 #include "api/quoting.hpp"
 #include "api/replies.hpp"
@@ -176,6 +177,19 @@ CommandDescription describe_command(CommandKind kind) {
       return describe_call_control("reject", "Reject the ringing call");
     case CommandKind::hang_up:
       return describe_call_control("hang_up", "End the call, or cancel the dial");
+    case CommandKind::set_mute:
+      return describe_call_control("set_mute", "Send no audio, or send it again",
+                                   {&call_id, &muted});
+    case CommandKind::set_hold:
+      return describe_call_control("set_hold", "Hold or resume the call", {&call_id, &held});
+    case CommandKind::get_call_report:
+      return {.name = "get_call_report",
+              .summary = "Show the steps, paths and quality of a recent call",
+              .parameters = {&call_id},
+              .handler = Handler::status,
+              .prerequisite = Prerequisite::none,
+              .describe_reply = describe_call_report,
+              .format_reply = format_call_report};
   }
   return {};
 }

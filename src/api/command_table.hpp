@@ -13,7 +13,7 @@ namespace cedarline::api {
 
 using Json = nlohmann::ordered_json;
 
-/// The component of the peer that runs a command.
+/// The component of the peer that runs a command. The client answers those of `status` itself.
 enum class Handler : std::uint8_t { status, session, presence, inbox, calls };
 
 /// What a command waits for in the peer's CommandQueue. Each value includes those before it.

@@ -57,6 +57,15 @@ api::EventDescription api::get_description(EventKind kind) {
               [](const Event& event) {
                 return fmt::format("Call ended: {}.", to_string(event.reason));
               }};
+    case EventKind::call_held:
+      return {"call_held",
+              [](const Event& event) -> Json {
+                return {{"call_id", event.call_id}, {"held", event.is_held}};
+              },
+              [](const Event& event) -> std::string {
+                return event.is_held ? "The other end holds the call."
+                                     : "The other end has resumed the call.";
+              }};
     case EventKind::presence_changed:
       return {"presence_changed",
               [](const Event& event) -> Json {

@@ -60,6 +60,17 @@ Result<> set_call_id(Command& command, const std::string& value) {
   return {};
 }
 
+template <auto field>
+Result<> set_boolean(Command& command, const std::string& value) {
+  const std::string choice = absl::AsciiStrToLower(value);
+  command.*field = choice == "true" || choice == "on";
+  if (!(command.*field) && choice != "false" && choice != "off") {
+    return make_error(ErrorCode::invalid_argument,
+                      "the value must be on, off, true or false, not " + quote_excerpt(value));
+  }
+  return {};
+}
+
 }  // namespace
 
 const Parameter user{"user", word, set_string<&Command::user>};
@@ -73,5 +84,7 @@ const Parameter presence{"presence", word, set_presence<&Command::presence>};
 const Parameter initial_presence{"presence", word, set_presence<&Command::initial_presence>};
 const Parameter policy{"policy", word, set_policy};
 const Parameter call_id{"call_id", number, set_call_id};
+const Parameter muted{"muted", boolean, set_boolean<&Command::is_muted>};
+const Parameter held{"held", boolean, set_boolean<&Command::is_held>};
 
 }  // namespace cedarline::api::parameter

@@ -22,13 +22,12 @@ std::string format_session(const Status& status) {
   return status.user.empty() ? "signed out" : "signing in as " + status.user;
 }
 
-std::string format_call_quality(const std::optional<CallQuality>& quality) {
-  if (!quality) {
+std::string format_call(const Status& status) {
+  if (!status.call_quality) {
     return {};
   }
-  return fmt::format(
-      "Call:         {:.1f}% loss, round trip {}\n", 100 * quality->loss_rate,
-      quality->round_trip ? fmt::format("{} ms", quality->round_trip->count() / 1000) : "unknown");
+  return fmt::format("Call:         {}{}{}\n", format_call_quality(*status.call_quality),
+                     status.is_call_muted ? ", muted" : "", status.is_call_held ? ", held" : "");
 }
 
 }  // namespace
@@ -54,9 +53,24 @@ std::string format_error(const Error& error) {
   return text;
 }
 
+Json describe_loss_rate(const std::optional<CallQuality>& quality) {
+  return quality ? Json(quality->loss_rate) : Json();
+}
+
+Json describe_round_trip(const std::optional<CallQuality>& quality) {
+  return quality && quality->round_trip
+             ? Json(static_cast<double>(quality->round_trip->count()) / 1e3)
+             : Json();
+}
+
+std::string format_call_quality(const CallQuality& quality) {
+  return fmt::format(
+      "{:.1f}% loss, round trip {}", 100 * quality.loss_rate,
+      quality.round_trip ? fmt::format("{} ms", quality.round_trip->count() / 1000) : "unknown");
+}
+
 Json describe_status(const Reply& reply) {
   const Status& status = reply.status;
-  const std::optional<CallQuality>& quality = status.call_quality;
   return {{"user", status.user},
           {"signed_in", status.is_signed_in},
           {"callable", status.is_callable},
@@ -68,10 +82,10 @@ Json describe_status(const Reply& reply) {
           {"primary_clients", status.primary_client_count},
           {"uplink_kbps", status.uplink_kbps},
           {"call_is_direct", status.is_call_direct},
-          {"call_loss_rate", quality ? Json(quality->loss_rate) : Json()},
-          {"call_round_trip_ms", quality && quality->round_trip
-                                     ? Json(static_cast<double>(quality->round_trip->count()) / 1e3)
-                                     : Json()},
+          {"call_muted", status.is_call_muted},
+          {"call_held", status.is_call_held},
+          {"call_loss_rate", describe_loss_rate(status.call_quality)},
+          {"call_round_trip_ms", describe_round_trip(status.call_quality)},
           {"relays", status.relays},
           {"audio_frames_sent", status.sent_audio_frame_count},
           {"audio_frames_received", status.received_audio_frame_count},
@@ -92,10 +106,9 @@ std::string format_status(const Reply& reply) {
       format_session(status), status.local_address, to_string(status.role),
       status.primary_client_count, format_list(status.supernodes),
       status.is_callable ? "" : " (not callable)", format_list(status.relays),
-      status.is_call_direct ? " (the call is direct)" : "",
-      format_call_quality(status.call_quality), status.sent_audio_frame_count,
-      status.received_audio_frame_count, status.malformed_datagram_count,
-      status.unauthenticated_datagram_count);
+      status.is_call_direct ? " (the call is direct)" : "", format_call(status),
+      status.sent_audio_frame_count, status.received_audio_frame_count,
+      status.malformed_datagram_count, status.unauthenticated_datagram_count);
 }
 
 Json describe_contacts(const Reply& reply) {

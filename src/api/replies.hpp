@@ -9,6 +9,11 @@ namespace cedarline::api {
 Json describe_error(const Error& error);
 std::string format_error(const Error& error);
 
+/// Each is null if it has not been measured.
+Json describe_loss_rate(const std::optional<CallQuality>& quality);
+Json describe_round_trip(const std::optional<CallQuality>& quality);
+std::string format_call_quality(const CallQuality& quality);
+
 Json describe_status(const Reply& reply);
 std::string format_status(const Reply& reply);
 

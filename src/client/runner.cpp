@@ -216,14 +216,41 @@ void Client::Runner::post_command(Command command, ReplyCallback callback) {
       callback(make_shutdown_refusal());
     } else if (command.kind == CommandKind::get_status) {
       callback({.status = get_status()});
+    } else if (command.kind == CommandKind::get_call_report) {
+      callback(recorder_.get_report(command.call_id, get_status()));
     } else {
       const CommandId id{++command_count_};
-      open_commands_.emplace(id, std::move(callback));
+      open_commands_.emplace(id, record_reply(command, submission_time, std::move(callback)));
       const TimePoint now = runtime::read_boot_clock();
       peer_.handle_command(now, id, std::move(command), now - submission_time);
       driver_.update_timer();
     }
   });
+}
+
+Client::Runner::ReplyCallback Client::Runner::record_reply(const Command& command,
+                                                           TimePoint submission_time,
+                                                           ReplyCallback callback) {
+  if (command.kind == CommandKind::call) {
+    return [=, this](const Reply& reply) {
+      recorder_.handle_dial_reply(runtime::read_boot_clock(), command, submission_time, reply,
+                                  get_call_origin());
+      callback(reply);
+    };
+  }
+  if (command.kind == CommandKind::sign_out || command.kind == CommandKind::delete_account) {
+    return [=, this](const Reply& reply) {
+      if (!reply.error) {
+        recorder_.erase_reports();
+      }
+      callback(reply);
+    };
+  }
+  return callback;
+}
+
+client::CallRecorder::Origin Client::Runner::get_call_origin() const {
+  return {peer_.get_status().user, runtime::read_wall_clock_offset()};
 }
 
 void Client::Runner::post_audio_frame(CallId call_id, Bytes frame) {
@@ -316,6 +343,11 @@ void Client::Runner::start_audio(CallId call_id) {
 }
 
 void Client::Runner::track_call(const Event& event) {
+  if (event.kind == EventKind::ringing) {
+    recorder_.handle_ring(event, get_call_origin());
+  } else {
+    recorder_.handle_event(event);
+  }
   if (event.kind == EventKind::call_connected) {
     start_audio(event.call_id);
   } else if (event.kind == EventKind::call_ended && connected_call_ == event.call_id) {
@@ -328,6 +360,7 @@ void Client::Runner::track_call(const Event& event) {
 
 void Client::Runner::handle_audio(CallId call_id, std::uint32_t sequence, ByteView frame) {
   ++received_audio_frame_count_;
+  recorder_.handle_audio(runtime::read_boot_clock(), call_id);
   if (voice_) {
     voice_->receive_frame(call_id, sequence, to_bytes(frame));
   } else if (queued_handler_count_ < queued_handlers_for_audio_max) {
@@ -340,6 +373,7 @@ void Client::Runner::handle_audio(CallId call_id, std::uint32_t sequence, ByteVi
 }
 
 void Client::Runner::handle_trace(const overlay::Trace& trace) {
+  recorder_.handle_trace(runtime::read_boot_clock(), trace);
   if (const auto* path = std::get_if<overlay::MediaPathChanged>(&trace)) {
     media_path_ = *path;
   } else if (const auto* answer = std::get_if<overlay::CallAnswered>(&trace)) {

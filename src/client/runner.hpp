@@ -6,6 +6,7 @@
 
 #include "audio/voice_engine.hpp"
 #include "cedarline/client.hpp"
+#include "client/call_recorder.hpp"
 #include "client/network_watcher.hpp"
 #include "crypto/secure_random.hpp"
 #include "peer/peer.hpp"
@@ -49,6 +50,10 @@ class [[gnu::visibility("hidden")]] Client::Runner final : private overlay::Obse
   }
 
   Status get_status() const;
+  /// Lets `recorder_` see the reply, if it concerns the call reports.
+  ReplyCallback record_reply(const Command& command, TimePoint submission_time,
+                             ReplyCallback callback);
+  client::CallRecorder::Origin get_call_origin() const;
   /// Adds the cause to the message of a timeout, if it is on this machine.
   void explain_timeout(Error& error) const;
   void start_audio(CallId call_id);
@@ -72,6 +77,7 @@ class [[gnu::visibility("hidden")]] Client::Runner final : private overlay::Obse
 
   std::map<CommandId, ReplyCallback> open_commands_;
   std::uint64_t command_count_ = 0;
+  client::CallRecorder recorder_;
   std::optional<CallId> connected_call_;
   overlay::MediaPathChanged media_path_;
   std::uint64_t sent_audio_frame_count_ = 0;

@@ -52,8 +52,12 @@ Result<> set_line_arguments(const CommandDescription& description, std::vector<s
     words.insert(words.begin(), std::to_string(to_underlying(latest_call)));
   }
   if (words.size() < parameters.size()) {
-    return make_error(ErrorCode::invalid_argument, fmt::format("{} needs a {}", description.name,
-                                                               parameters[words.size()]->name));
+    const Parameter& missing = *parameters[words.size()];
+    return make_error(
+        ErrorCode::invalid_argument,
+        fmt::format("{} needs {}", description.name,
+                    missing.type == Parameter::Type::boolean ? "on or off"
+                                                             : fmt::format("a {}", missing.name)));
   }
   // A further word that is no valid argument may be a password.
   if (words.size() == parameters.size() + 1 && description.optional_parameter != nullptr &&
@@ -75,7 +79,9 @@ Result<> set_line_arguments(const CommandDescription& description, std::vector<s
 
 std::string format_usage(const CommandDescription& description) {
   const auto format_name = [](const Parameter* parameter) {
-    return absl::AsciiStrToUpper(std::string(parameter->name));
+    return parameter->type == Parameter::Type::boolean
+               ? "on|off"
+               : absl::AsciiStrToUpper(std::string(parameter->name));
   };
   std::string usage(description.name);
   for (const Parameter* parameter : list_line_parameters(description)) {

@@ -90,6 +90,8 @@ TEST(JsonProtocol, RefusalsNameTheCauseKeepTheIdAndQuoteNoPassword) {
   expect_refusal(R"({"id":6,"command":"call","user":"a","extra":"secret"})", "6", "extra");
   expect_refusal(R"({"id":7,"command":"set_presence","presence":"offline"})", "7", "invisible");
   expect_refusal(R"({"id":8,"command":"answer","call_id":-1})", "8", "call_id");
+  expect_refusal(R"({"id":8,"command":"set_mute","call_id":1,"muted":"true"})", "8", "a boolean");
+  expect_refusal(R"({"id":8,"command":"set_hold","call_id":1})", "8", "\"held\"");
   expect_refusal(R"({"id":9,"user":")" + std::string(line_size_max, 'a'), "9", "limit");
   expect_refusal(std::string(400'000, '[') + std::string(400'000, ']'), "null", "object");
 }

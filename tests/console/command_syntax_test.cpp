@@ -27,6 +27,14 @@ TEST_F(CommandSyntaxTest, CallIdDefaultsToTheLatestCallExceptInADial) {
   EXPECT_EQ(parse_line("call", "bob \t 9").value().call_id, CallId{9});
 }
 
+TEST_F(CommandSyntaxTest, BooleanFollowsAnOptionalCallId) {
+  EXPECT_TRUE(parse_line("set_mute", "ON").value().is_muted);
+  EXPECT_EQ(parse_line("set_mute", "off").value().call_id, CallId{7});
+  EXPECT_EQ(parse_line("set_hold", "8 true").value().call_id, CallId{8});
+  EXPECT_EQ(parse_line("set_hold", "").error().message, "set_hold needs on or off");
+  EXPECT_THAT(parse_line("set_hold", "8").error().message, HasSubstr("on, off, true or false"));
+}
+
 TEST_F(CommandSyntaxTest, TextParameterTakesTheRestOfTheLine) {
   EXPECT_EQ(parse_line("update_profile", "Ann  B").value().display_name, "Ann  B");
   EXPECT_EQ(parse_line("update_profile", "").error().message,

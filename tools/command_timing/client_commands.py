@@ -85,7 +85,12 @@ class Trial:
         end_call("reject", other_party.run_command("call", user=self.user)["call_id"])
         call_id = other_party.run_command("call", user=self.user)["call_id"]
         self._time_command("answer", call_id=call_id)
+        self._time_command("set_mute", call_id=call_id, muted=True)
+        with self.table.time_block("`set_hold` until the other end's `call_held`", self._column):
+            self._time_command("set_hold", call_id=call_id, held=True)
+            other_party.wait_for_event("call_held", call_id=call_id)
         end_call("hang_up", call_id)
+        self._time_command("get_call_report", call_id=call_id)
 
 
 def import_accounts(cluster: Cluster, trials: list[Trial]) -> None:

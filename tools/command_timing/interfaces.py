@@ -1,6 +1,7 @@
-"""The three interfaces of a client. Each checks that every request succeeds."""
+"""The four interfaces of a client. Each checks that every request succeeds."""
 
 import abc
+import ctypes
 import json
 import re
 import subprocess
@@ -62,7 +63,7 @@ class TextInterface(Interface):
         for _ in requests:
             reply = self._read_matching_line(
                 "OK|Error:|Account created|Dropped:|Display name:|Contacts:|Ringing"
-                "|Missed calls:|Contact requests:")
+                "|Missed calls:|Contact requests:|Call [0-9]")
             assert not reply.startswith("Error:"), reply
             if reply.startswith("Contacts:"):
                 self.contact_count = int(reply.split()[1])
@@ -100,4 +101,42 @@ class LibraryInterface(Interface):
         return float(result["seconds"])
 
 
-INTERFACES: list[type[Interface]] = [TextInterface, JsonInterface, LibraryInterface]
+class CInterface(Interface):
+    """It runs in this process, so its times include ctypes."""
+
+    name = "C"
+
+    def __init__(self, network_file: Path, state_directory: Path) -> None:
+        self.contact_count = 0
+        library_file = CEDARLINE.parent.parent / "src/client/libcedarline-c.so"
+        self._library = ctypes.CDLL(str(library_file))
+        self._library.cedarline_create_client.restype = ctypes.c_void_p
+        self._library.cedarline_receive_message.restype = ctypes.c_void_p
+        options = json.dumps({"network_file": str(network_file), "supernode_mode": "never",
+                              "state_directory": str(state_directory)}).encode()
+        self._client = ctypes.c_void_p(self._library.cedarline_create_client(options, None))
+        assert self._client
+
+    def stop_process(self) -> None:
+        self._library.cedarline_destroy_client(self._client)
+        self._client = ctypes.c_void_p()
+
+    def time_requests(self, requests: list[Message]) -> float:
+        lines = [json.dumps({"id": 0, **request}).encode() for request in requests]
+        replies: list[bytes] = []
+        start_time = time.perf_counter()
+        for line in lines:
+            assert self._library.cedarline_submit_command(self._client, line) == 0
+        while len(replies) < len(requests):
+            pointer = self._library.cedarline_receive_message(self._client, -1)
+            if (message := ctypes.string_at(pointer)).startswith(b'{"id"'):
+                replies.append(message)
+            self._library.cedarline_free_string(ctypes.c_void_p(pointer))
+        seconds = time.perf_counter() - start_time
+        for reply in map(json.loads, replies):
+            assert reply["ok"], reply
+            self.contact_count = len(reply.get("contacts", []))
+        return seconds
+
+
+INTERFACES: list[type[Interface]] = [TextInterface, JsonInterface, LibraryInterface, CInterface]

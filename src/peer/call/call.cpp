@@ -37,7 +37,7 @@ Call::Call(CallContext& context, TimePoint now, CallId id, std::string remote_na
 void Call::open_connection(TimePoint now, const Handshake& handshake) {
   const auto deliver_audio = [this](TimePoint time, const AudioFrame& frame) {
     apply_remote_phase(time);
-    if (stage_ == Stage::connected) {
+    if (stage_ == Stage::connected && !is_held()) {
       context.peer.observer.handle_audio(id_, frame.sequence, frame.payload);
     }
   };
@@ -69,14 +69,19 @@ void Call::handle_session_seen(TimePoint now, const overlay::SeenSession& sessio
   }
 }
 
-void Call::send_audio(TimePoint now, ByteView frame) {
-  if (stage_ == Stage::connected || (stage_ == Stage::ringing && has_open_answer())) {
-    connection->send_audio(now, frame);
+bool Call::send_audio(TimePoint now, ByteView frame) {
+  const bool is_answered =
+      stage_ == Stage::connected || (stage_ == Stage::ringing && has_open_answer());
+  if (!is_answered || !may_send_audio()) {
+    return false;
   }
+  connection->send_audio(now, frame);
+  return true;
 }
 
 void Call::update_call(Schedule& schedule) {
   const TimePoint now = schedule.now;
+  trace_dial_steps();
   if (stage_ != Stage::ended && connection != nullptr) {
     apply_remote_phase(now);
     if (connection->get_remote_end_cause() == call::EndState::SUPERSEDED) {
@@ -88,6 +93,7 @@ void Call::update_call(Schedule& schedule) {
   }
   if (stage_ != Stage::ended) {
     update_stage(schedule);
+    trace_dial_steps();
   }
   if (stage_ == Stage::ringing && schedule.is_due(ring_deadline_)) {
     end_call(now, call::EndState::NO_ANSWER);
@@ -101,8 +107,27 @@ void Call::update_call(Schedule& schedule) {
   }
   connection->update_connection(schedule);
   if (stage_ == Stage::connected) {
+    report_remote_hold(now);
     trace_path();
     trace_audio_rate();
+  }
+}
+
+void Call::trace_step(std::string_view step) const {
+  context.peer.observer.handle_trace(overlay::CallProgressed{id_, step});
+}
+
+// What the index or the directory says of the callee is no step: it could reveal a block.
+void Call::trace_dial_steps() {
+  if (stage_ != Stage::setup || is_incoming()) {
+    return;
+  }
+  const std::array<std::pair<std::string_view, bool>, 3> steps{
+      {{"invited", has_session()},
+       {"callee_replied", connection != nullptr},
+       {"media_path_found", connection != nullptr && connection->has_media_path()}}};
+  while (traced_dial_step_count_ < steps.size() && steps.at(traced_dial_step_count_).second) {
+    trace_step(steps.at(traced_dial_step_count_++).first);
   }
 }
 
@@ -155,6 +180,9 @@ void Call::finish_call(TimePoint now, EndCause cause, CallEndReason reason) {
     return;
   }
   end_cause_ = cause;
+  if (last_stage == Stage::connected) {
+    context.peer.observer.handle_trace(overlay::FinalCallQuality{id_, connection->get_quality()});
+  }
   if (connection != nullptr) {
     connection->start_closing(now, cause);
   }

@@ -33,7 +33,15 @@ class Call {
       connection->handle_route_change(now);
     }
   }
-  void send_audio(TimePoint now, ByteView frame);
+  /// Returns false if the frame is dropped.
+  bool send_audio(TimePoint now, ByteView frame);
+  /// Takes set_mute and set_hold.
+  Result<> apply_control(const Command& command);
+  /// For a call that replaces `dial`.
+  void copy_mute(const Call& dial) { is_muted_ = dial.is_muted_; }
+  bool is_muted() const { return is_muted_; }
+  /// By this end.
+  bool is_held() const;
   void update_call(Schedule& schedule);
 
   /// Does nothing unless the call is ringing.
@@ -96,11 +104,19 @@ class Call {
 
  private:
   void finish_call(TimePoint now, EndCause cause, CallEndReason reason);
+  bool may_send_audio() const;
+  void report_remote_hold(TimePoint now);
+  void trace_step(std::string_view step) const;
+  void trace_dial_steps();
   void trace_path();
   void trace_audio_rate();
 
   CallId id_;
   Stage stage_ = Stage::setup;
+  bool is_muted_ = false;
+  /// As the application was last told.
+  bool is_held_by_remote_ = false;
+  std::uint8_t traced_dial_step_count_ = 0;
   EndCause end_cause_ = call::EndState::NONE;
   TimePoint ring_deadline_ = no_deadline;
   std::optional<overlay::MediaPathChanged> traced_path_;

@@ -103,6 +103,9 @@ class CallConnection {
   }
   /// A caller's is ANSWERED once it has accepted the answer.
   CallPhase get_remote_phase() const { return state_.get_remote().phase; }
+  void set_held(bool is_held) { state_.local.is_held = is_held; }
+  bool is_held() const { return state_.local.is_held; }
+  bool is_held_by_remote() const { return state_.get_remote().is_held; }
   EndCause get_remote_end_cause() const { return state_.get_remote().end_cause; }
 
  private:

@@ -28,7 +28,8 @@ std::optional<StateFrame> parse_state_frame(ByteView bytes) {
                              .requested_path = std::nullopt,
                              .direct_address = wire::to_address(message->direct_address()),
                              .owns_all_relays = message->owns_all_relays(),
-                             .answer_deadline = message->answer_deadline_ms() * 1ms},
+                             .answer_deadline = message->answer_deadline_ms() * 1ms,
+                             .is_held = message->is_held()},
                    .acknowledged_version = message->acknowledged_version(),
                    .is_streaming = message->is_streaming(),
                    .uses_tcp = message->uses_tcp(),
@@ -105,6 +106,7 @@ wire::Writer encode_frame(const StateFrame& frame, bool is_padded) {
   message.set_direct_address(frame.state.direct_address.to_integer());
   message.set_owns_all_relays(frame.state.owns_all_relays);
   message.set_answer_deadline_ms(frame.state.answer_deadline.count());
+  message.set_is_held(frame.state.is_held);
   message.set_dial_age_ms(frame.dial_age.count());
   message.set_has_accepted_answer(frame.has_accepted_answer);
   message.set_acknowledged_version(frame.acknowledged_version);

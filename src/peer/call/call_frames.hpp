@@ -27,6 +27,7 @@ struct VersionedState {
   bool owns_all_relays = false;
   /// On the DialClock.
   std::chrono::milliseconds answer_deadline{};
+  bool is_held = false;
   bool operator==(const VersionedState&) const = default;
 };
 

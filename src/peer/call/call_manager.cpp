@@ -124,6 +124,11 @@ void CallManager::control_call(TimePoint now, CommandId id, const Command& comma
     context_.peer.fail_command(id, {ErrorCode::unknown_call, subject + " is not in progress"});
     return;
   }
+  if (command.kind == CommandKind::set_mute || command.kind == CommandKind::set_hold) {
+    const Result<> result = active->apply_control(command);
+    context_.peer.observer.handle_reply(id, result ? Reply{} : Reply{.error = result.error()});
+    return;
+  }
   // Crossed dials connect by themselves, so `answer` still succeeds, but `reject` is too late.
   if (command.kind != CommandKind::hang_up &&
       (!active->is_answerable() ||
@@ -146,13 +151,15 @@ void CallManager::control_call(TimePoint now, CommandId id, const Command& comma
   }
 }
 
-void CallManager::send_audio(TimePoint now, CallId call_id, ByteView frame) {
+bool CallManager::send_audio(TimePoint now, CallId call_id, ByteView frame) {
   run_due_timers(now);
   Call* active = context_.active_call;
-  if (active != nullptr && active->get_id() == call_id && frame.size() <= audio_frame_size_max) {
-    active->send_audio(now, frame);
-    context_.update_time = std::min(context_.update_time, now + audio_pause_timeout);
+  if (active == nullptr || active->get_id() != call_id || frame.size() > audio_frame_size_max ||
+      !active->send_audio(now, frame)) {
+    return false;
   }
+  context_.update_time = std::min(context_.update_time, now + audio_pause_timeout);
+  return true;
 }
 
 void CallManager::handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram) {

@@ -26,7 +26,7 @@ class CallManager final : public overlay::Component, private link::Handler {
               overlay::ContactService& contacts, overlay::WitnessService& witnesses);
   ~CallManager() override;
 
-  /// Takes call, answer, reject and hang_up. `command.user` is normalized.
+  /// Takes the commands of api::Handler::calls. `command.user` is normalized.
   void handle_command(TimePoint now, CommandId id, const Command& command);
 
   /// Fails a `call` command that has no reply yet with `cancelled`.
@@ -35,9 +35,11 @@ class CallManager final : public overlay::Component, private link::Handler {
   /// Takes the datagrams of wire::Family::media.
   void handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram);
 
-  /// Drops a frame above audio_frame_size_max, or one for a call that is not connected.
-  void send_audio(TimePoint now, CallId call_id, ByteView frame);
+  /// Drops a frame above audio_frame_size_max, or one for a call that is not connected, is muted or
+  /// is held, and then returns false.
+  bool send_audio(TimePoint now, CallId call_id, ByteView frame);
 
+  const Call* get_active_call() const { return context_.active_call; }
   TimePoint get_ring_expiry() const;
   std::optional<CallQuality> get_call_quality() const;
 
