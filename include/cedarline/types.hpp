@@ -119,9 +119,9 @@ enum class CommandKind : std::uint8_t {
   clear_missed_calls,
   list_contact_requests,
   reject_contact_request,  ///< user
-  set_mute,         ///< call_id, is_muted
-  set_hold,         ///< call_id, is_held
-  get_call_report,  ///< call_id
+  set_mute,                ///< call_id, is_muted
+  set_hold,                ///< call_id, is_held
+  get_call_report,         ///< call_id
 };
 
 /// CommandKind lists the fields that each command reads.

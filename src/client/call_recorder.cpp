@@ -53,12 +53,11 @@ void CallRecorder::handle_dial_reply(TimePoint now, const Command& dial, TimePoi
   record.add_step(dial_time, "dialled");
   // A block ends the dial sooner than an absence does, and the callee may have replied first.
   const bool is_offline = reply.error && reply.error->cause == CallFailureCause::callee_offline;
-  std::erase_if(dial_steps_, [&](const auto& entry) {
-    const auto& [time, progress] = entry;
-    if (progress.call_id == dial.call_id && (!is_offline || progress.step == "invited")) {
-      record.add_step(time, progress.step);
+  std::erase_if(dial_steps_, [&](const DialStep& step) {
+    if (step.call_id == dial.call_id && (!is_offline || step.name == "invited")) {
+      record.add_step(step.time, step.name);
     }
-    return progress.call_id == dial.call_id;
+    return step.call_id == dial.call_id;
   });
   record.add_step(is_offline ? dial_time + command_timeout : now,
                   reply.error ? "failed" : "ringing");
@@ -92,14 +91,22 @@ void CallRecorder::handle_event(const Event& event) {
   }
 }
 
+void CallRecorder::handle_step(TimePoint now, CallId call_id, std::string_view step) {
+  if (Record* record = find_open_record(call_id)) {
+    record->add_step(now, step);
+  } else {
+    append_bounded(dial_steps_, {now, call_id, step});
+  }
+}
+
+void CallRecorder::handle_final_quality(CallId call_id, const CallQuality& quality) {
+  if (Record* record = find_open_record(call_id)) {
+    record->report.quality = quality;
+  }
+}
+
 void CallRecorder::handle_trace(TimePoint now, const overlay::Trace& trace) {
-  if (const auto* progress = std::get_if<overlay::CallProgressed>(&trace)) {
-    if (Record* record = find_open_record(progress->call_id)) {
-      record->add_step(now, progress->step);
-    } else {
-      append_bounded(dial_steps_, {now, *progress});
-    }
-  } else if (const auto* answer = std::get_if<overlay::CallAnswered>(&trace)) {
+  if (const auto* answer = std::get_if<overlay::CallAnswered>(&trace)) {
     if (Record* record = find_open_record(answer->call_id)) {
       record->add_step(now, "answered");
     }
@@ -116,10 +123,6 @@ void CallRecorder::handle_trace(TimePoint now, const overlay::Trace& trace) {
           paths.back().relay != entry.relay) {
         append_bounded(paths, std::move(entry));
       }
-    }
-  } else if (const auto* end = std::get_if<overlay::FinalCallQuality>(&trace)) {
-    if (Record* record = find_open_record(end->call_id)) {
-      record->report.quality = end->quality;
     }
   }
 }

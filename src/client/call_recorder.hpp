@@ -35,6 +35,9 @@ class CallRecorder {
   /// Takes every other event.
   void handle_event(const Event& event);
   void handle_trace(TimePoint now, const overlay::Trace& trace);
+  /// `step` is a string literal.
+  void handle_step(TimePoint now, CallId call_id, std::string_view step);
+  void handle_final_quality(CallId call_id, const CallQuality& quality);
   void handle_audio(TimePoint now, CallId call_id);
   void erase_reports() { records_.clear(); }
 
@@ -54,13 +57,19 @@ class CallRecorder {
     void add_step(TimePoint now, std::string_view name);
   };
 
+  struct DialStep {
+    TimePoint time;
+    CallId call_id{};
+    std::string_view name;
+  };
+
   Record& add_record(CallId call_id, std::string user, TimePoint start_time, const Origin& origin);
   Record* find_open_record(CallId call_id);
 
   /// The newest is first.
   std::deque<Record> records_;
   /// Of the dial that has no reply yet.
-  std::vector<std::pair<TimePoint, overlay::CallProgressed>> dial_steps_;
+  std::vector<DialStep> dial_steps_;
 };
 
 }  // namespace cedarline::client

@@ -256,8 +256,8 @@ client::CallRecorder::Origin Client::Runner::get_call_origin() const {
 void Client::Runner::post_audio_frame(CallId call_id, Bytes frame) {
   network_loop_.post([this, call_id, frame = std::move(frame)] {
     if (connected_call_ == call_id) {
-      ++sent_audio_frame_count_;
-      peer_.send_audio(runtime::read_boot_clock(), call_id, frame);
+      sent_audio_frame_count_ +=
+          peer_.send_audio(runtime::read_boot_clock(), call_id, frame) ? 1 : 0;
       driver_.update_timer();
     }
   });

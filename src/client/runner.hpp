@@ -42,6 +42,12 @@ class [[gnu::visibility("hidden")]] Client::Runner final : private overlay::Obse
   void handle_event(const Event& event) override;
   void handle_audio(CallId call_id, std::uint32_t sequence, ByteView frame) override;
   void handle_trace(const overlay::Trace& trace) override;
+  void handle_call_step(CallId call_id, std::string_view step) override {
+    recorder_.handle_step(runtime::read_boot_clock(), call_id, step);
+  }
+  void handle_final_call_quality(CallId call_id, const CallQuality& quality) override {
+    recorder_.handle_final_quality(call_id, quality);
+  }
   Duration read_wall_clock_offset() override { return runtime::read_wall_clock_offset(); }
   void handle_network_config() override { network_watcher_.handle_network_config(); }
   void handle_silent_directory() override { network_watcher_.handle_silent_directory(); }

@@ -123,6 +123,11 @@ class Observer {
   virtual void handle_audio(CallId call_id, std::uint32_t sequence, ByteView frame) = 0;
   virtual void handle_trace(const Trace& trace) = 0;
 
+  /// For the call's report. `step` is a string literal. The quality precedes the `call_ended` of a
+  /// connected call.
+  virtual void handle_call_step(CallId /*call_id*/, std::string_view /*step*/) {}
+  virtual void handle_final_call_quality(CallId /*call_id*/, const CallQuality& /*quality*/) {}
+
   /// Each means that the replicas' host names should be resolved: the peer has adopted a newer
   /// network configuration, or a directory request has been unanswered for a second.
   virtual void handle_network_config() {}

@@ -15,6 +15,12 @@ class ForwardingObserver : public overlay::Observer {
     target_.handle_audio(call_id, sequence, frame);
   }
   void handle_trace(const overlay::Trace& trace) override { target_.handle_trace(trace); }
+  void handle_call_step(CallId call_id, std::string_view step) override {
+    target_.handle_call_step(call_id, step);
+  }
+  void handle_final_call_quality(CallId call_id, const CallQuality& quality) override {
+    target_.handle_final_call_quality(call_id, quality);
+  }
   void handle_network_config() override { target_.handle_network_config(); }
   void handle_silent_directory() override { target_.handle_silent_directory(); }
   std::optional<std::uint64_t> count_routed_sends() override {

@@ -8,6 +8,7 @@
 #include "link/link_table.hpp"
 #include "link/uplink_scheduler.hpp"
 #include "peer/attachment/attachments.hpp"
+#include "peer/call/call.hpp"
 #include "peer/call/call_manager.hpp"
 #include "peer/command_queue.hpp"
 #include "peer/forwarding_observer.hpp"
@@ -287,7 +288,7 @@ void Peer::Components::start_command(TimePoint now, CommandId id, Command comman
     case api::Handler::calls:
       calls.handle_command(now, id, command);
       break;
-    case api::Handler::status:  // Peer::handle_command answers it.
+    case api::Handler::status:
       break;
   }
 }
@@ -301,9 +302,9 @@ void Peer::handle_command(TimePoint now, CommandId id, Command command, Duration
   }
 }
 
-void Peer::send_audio(TimePoint now, CallId call_id, ByteView frame) {
+bool Peer::send_audio(TimePoint now, CallId call_id, ByteView frame) {
   components_->advance_uplink(now);
-  components_->calls.send_audio(now, call_id, frame);
+  return components_->calls.send_audio(now, call_id, frame);
 }
 
 void Peer::request_shutdown(TimePoint now) {
@@ -332,6 +333,10 @@ Status Peer::get_status() const {
     status.is_signed_in = true;
     status.epoch = components_->session.get_session()->ticket.claims.epoch;
     status.presence = components_->presence.get_presence();
+  }
+  if (const Call* call = components_->calls.get_active_call()) {
+    status.is_call_muted = call->is_muted();
+    status.is_call_held = call->is_held();
   }
   for (const Address& address : components_->attachments.get_attachments()) {
     status.supernodes.push_back(to_string(address));

@@ -24,8 +24,9 @@ class Peer final : public Node {
   void handle_command(TimePoint now, CommandId id, Command command, Duration queue_delay = {});
 
   /// Sends one encoded frame of a connected call; the application calls it every
-  /// audio_frame_interval. A call without frames is muted, and stays up on heartbeats.
-  void send_audio(TimePoint now, CallId call_id, ByteView frame);
+  /// audio_frame_interval. A call without frames is muted, and stays up on heartbeats. Returns
+  /// false if the frame is dropped, as it is while the call is muted or held.
+  bool send_audio(TimePoint now, CallId call_id, ByteView frame);
 
   /// Ends calls, hands over the supernode role and detaches. The session stays resumable.
   void request_shutdown(TimePoint now);

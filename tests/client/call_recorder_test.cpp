@@ -15,7 +15,7 @@ constexpr TimePoint start_time{100s};
 
 struct CallRecorderTest : ::testing::Test {
   void add_progress(Duration time, std::string_view step) {
-    recorder.handle_trace(start_time + time, overlay::CallProgressed{call_id, step});
+    recorder.handle_step(start_time + time, call_id, step);
   }
 
   void finish_dial(Duration time, Reply reply, CallId id = call_id) {
@@ -48,7 +48,7 @@ TEST_F(CallRecorderTest, ReportHasTheStepsThePathsAndTheQuality) {
   recorder.handle_audio(start_time + 2020ms, call_id);
   recorder.handle_audio(start_time + 2040ms, call_id);
   recorder.handle_trace(start_time + 3s, overlay::MediaPathChanged{call_id, true});
-  recorder.handle_trace(start_time + 9s, overlay::FinalCallQuality{call_id, {0.25, 1500us}});
+  recorder.handle_final_quality(call_id, {0.25, 1500us});
   recorder.handle_event(make_event(EventKind::call_ended, 9s));
   EXPECT_EQ(format_report(),
             R"({"id":1,"ok":true,"call_id":7,"user":"bob","direction":"outgoing",)"

@@ -114,7 +114,7 @@ void Call::update_call(Schedule& schedule) {
 }
 
 void Call::trace_step(std::string_view step) const {
-  context.peer.observer.handle_trace(overlay::CallProgressed{id_, step});
+  context.peer.observer.handle_call_step(id_, step);
 }
 
 // What the index or the directory says of the callee is no step: it could reveal a block.
@@ -181,7 +181,7 @@ void Call::finish_call(TimePoint now, EndCause cause, CallEndReason reason) {
   }
   end_cause_ = cause;
   if (last_stage == Stage::connected) {
-    context.peer.observer.handle_trace(overlay::FinalCallQuality{id_, connection->get_quality()});
+    context.peer.observer.handle_final_call_quality(id_, connection->get_quality());
   }
   if (connection != nullptr) {
     connection->start_closing(now, cause);

@@ -37,8 +37,14 @@ void CallManager::run_due_timers(TimePoint now) {
 void CallManager::update_calls(TimePoint now) {
   Schedule schedule(now);
   context_.update_time = no_deadline;
+  const Call* previous = context_.active_call;
   for (const auto& call : calls_) {
     call->update_call(schedule);
+  }
+  // A dial that has crossed the other end's continues as that incoming call.
+  if (previous != nullptr && context_.active_call != nullptr &&
+      context_.active_call->has_id(previous->get_id())) {
+    context_.active_call->copy_mute(*previous);
   }
   key_exchange_.update_requests(schedule);
   inbox_notifier_.update_notices(schedule);
