@@ -39,6 +39,7 @@ No second tester has tried these fixes, the erasure of witnesses, the removal of
 ## Worse than 0.2
 
 - A takeover waits up to 15.9 s if witnesses have signed for that user, or before a restart for one of its bucket.
+- Clients with round trips above 0.6 s update their hints more often: `cases/distant-calls` has a `directory_amplification` of 2.8 to 3.1, [not 1.2](ring-latency.md#distant-calls).
 - Ring permits last 3 s, not 2 s, and more calls have late audio when a supernode dies during the ring: [the costs](call-datagrams.md).
 - A `--relay-only` caller fails at round trips above about 740 ms, and costs supernodes 21 datagrams instead of 14. A link handshake verifies two signatures.
 - `sharp-storm` on its own seed had an `audio_gap_p99` of 1.1 s, against a bound of 1 s. Seeds 3 and 4 passed. Not traced.

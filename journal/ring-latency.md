@@ -17,7 +17,16 @@ with switches" (d6f03697) has a switch for most rows.
 
 ## Results
 
-RESULTS
+Three seeds each. Bold figures miss their target.
+
+| Figure | 234cfce | Now | Target | Roofline |
+|---|---|---|---|---|
+| distant: failed and not forced, of about 1,000 | 205, 200, 245 | **39, 44, 52** | 20 | About 13 without a direct path over TCP |
+| `baseline`: ring p50, s | 0.43, 0.43, 0.42 | 0.28, 0.28, 0.29 | 0.30 | Six delays and two commits for a stranger |
+| morning: ring p99, s | 2.09, 2.28, 2.25 | 1.44, **1.67, 1.52** | 1.5 | |
+
+The whole of `real-morning`, on its own seed and before the last change of the hint, failed 2 of 2,792 calls. Its ring p99 was **1.53 s**, and its `audio_gap_p99` 1.02 s, against 1.5 s; nothing here aimed at that gap.
+It missed `time_to_callable_p99` (3.03 s) and `directory_amplification` (2.15). A shorter variant had an amplification of 2.67 at d3a7b77e and 1.88 with this work.
 
 ## Near calls: ring on the date
 
@@ -65,6 +74,9 @@ probes cross at 9d, and their echoes confirm the path at 10d. So audio arrived a
 The changes of the third row were not measured apart. By cause, `late_audio` fell from 130 to 13, and `late_ring` from 121 to 31.
 The second row gained nothing here, because witnesses already dated the answers. It fixed the same call in a network without witnesses. `models/answers.pml` has the later date; the model
 was changed after the prototype, and before the merge.
+
+**The second attachment in the hint was removed again.** With it, the three seeds failed 27, 28 and 29 calls, but `directory_amplification` was 4.1 on the first, against 1.4 at d3a7b77e. Without it, that
+is 2.8 to 3.1, which is still a cost where every client is distant. I judged by one run that the rule saved one call in a thousand, as the commit's message says. The three later runs, on a later build, suggest 12 to 23.
 
 - **Stale hints** were the surprise. A client updated its hint only if the index could not find it either. A lookup takes 2d more, which is late here.
 - **Audio before the echo** goes only to the source of an authentic probe, and at most 25 packets in a call. An end that can forge its source can so aim them at [a third party](bug-K31.md).
