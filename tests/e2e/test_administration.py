@@ -145,6 +145,11 @@ def test_number_with_a_leading_zero_is_decimal(admin: Admin) -> None:
     assert records[0]["number"] == 10
 
 
+def test_record_number_out_of_range_names_the_integer_range(admin: Admin) -> None:
+    result = admin.run_program("read-audit-log", "--from", "0")
+    assert result.returncode == 2 and "not in range 1 to " in result.stderr
+
+
 def test_banned_supernode_stops_serving(network: Network, admin: Admin) -> None:
     def list_users() -> list[str]:
         return [entry["user"] for entry in admin.run_command("list-supernodes")["supernodes"]]

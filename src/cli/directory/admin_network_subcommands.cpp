@@ -252,7 +252,7 @@ AdminAction configure_audit_read(CLI::App& command) {
   const auto first_number = std::make_shared<std::int64_t>();
   const auto count = std::make_shared<std::uint32_t>(100);
   command.add_option("--from", *first_number, "The first record's number; by default, the latest")
-      ->check(CLI::PositiveNumber);
+      ->check(CLI::Range(std::int64_t{1}, std::numeric_limits<std::int64_t>::max()));
   command.add_option("--count", *count, "The most records to show")
       ->check(CLI::Range(1U, directory::audit_records_per_query_max))
       ->capture_default_str();

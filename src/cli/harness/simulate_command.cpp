@@ -159,7 +159,7 @@ void add_simulate_command(CLI::App& app) {
                                    .add_option("--random-faults", arguments->schedule_count,
                                                "Replace the events by this many random fault "
                                                "schedules, and judge the safety promises")
-                                   ->check(CLI::PositiveNumber);
+                                   ->check(CLI::Range(1, std::numeric_limits<int>::max()));
   command
       .add_flag("--random-settings", arguments->draw.draws_settings,
                 "Also draw the population, NAT mix, link, supernodes, directory and traffic")
