@@ -83,7 +83,10 @@ void record_token_use(proto::TokenState& tokens, const proto::TokenUse& use) {
 }
 
 Account create_record(std::optional<Account> deleted, const std::string& name,
-                      std::uint64_t creation_id) {
+                      std::uint64_t creation_id, std::int64_t unix_time) {
+  if (deleted && deleted->attributes.owner_change_time() < unix_time) {
+    deleted->attributes.set_owner_change_time(unix_time);
+  }
   Account account = std::move(deleted).value_or(Account());
   account.name = name;
   account.creation_id = creation_id;
@@ -140,7 +143,8 @@ bool AccountLifecycle::try_create_account(UserId user, const proto::AccountCreat
       (!record->attributes.is_deleted() || record->creation_id == creation.creation_id())) {
     return false;
   }
-  Account account = create_record(std::move(record), creation.user_name(), creation.creation_id());
+  Account account = create_record(std::move(record), creation.user_name(), creation.creation_id(),
+                                  creation.unix_time());
   account.password_verifier = read_verifier(creation.verifier());
   account.password_salt = creation.password_salt();
   accounts_.put_account(user, account);
@@ -153,8 +157,9 @@ bool AccountLifecycle::apply_token_use(UserId user, const proto::TokenUse& use) 
     return false;
   }
   const bool exists = record && !record->attributes.is_deleted();
-  Account account = exists ? std::move(*record)
-                           : create_record(std::move(record), use.user_name(), use.device_id());
+  Account account =
+      exists ? std::move(*record)
+             : create_record(std::move(record), use.user_name(), use.device_id(), use.unix_time());
   proto::TokenState& tokens = *account.attributes.mutable_tokens();
   record_token_use(tokens, use);
   proto::UsedToken& used = *tokens.mutable_used_tokens()->rbegin();
@@ -235,7 +240,7 @@ std::uint32_t AccountLifecycle::delete_account(UserId user, const Account& accou
   // The directory gives out no key from before the latest grant.
   record.advance_presence_key(record.version_offset);
   record.attributes.set_is_deleted(true);
-  record.attributes.set_deletion_time(unix_time);
+  record.attributes.set_owner_change_time(unix_time);
   record.attributes.set_deleting_session_id(session_id);
   *record.attributes.mutable_tokens() = account.attributes.tokens();
   accounts_.record_deletion(user);

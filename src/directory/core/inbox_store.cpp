@@ -122,9 +122,9 @@ proto::StoredEntry InboxStore::create_entry(proto::StoredInbox& inbox, proto::In
 bool InboxStore::accepts_missed_call(UserId callee, UserId caller, std::int64_t unix_time) const {
   for (const UserId user : {callee, caller}) {
     if (sessions_.find_row(user) == nullptr || accounts_.was_deleted(user)) {
-      // A queued report may be of an earlier account of that name.
+      // A queued report may be meant for an earlier account of that name.
       const auto account = accounts_.find_account(user);
-      if (!account || unix_time < account->attributes.deletion_time()) {
+      if (!account || unix_time < account->attributes.owner_change_time()) {
         return false;
       }
     }

@@ -177,6 +177,7 @@ bool SignInService::handle_password_request(TimePoint now, const Requester& requ
   command.mutable_create_account()->set_verifier(verifier.data(), verifier.size());
   command.mutable_create_account()->set_creation_id(device_id);
   command.mutable_create_account()->set_ends_session(true);
+  command.mutable_create_account()->set_unix_time(context_.host.read_unix_time());
   command.mutable_create_account()->set_password_salt(request->password_salt());
   ++context_.statistics.write_count;
   context_.propose_command(now, command, std::move(pending));
