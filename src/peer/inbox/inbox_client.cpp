@@ -130,6 +130,7 @@ void InboxClient::handle_change(TimePoint now, overlay::Change change) {
   if (change == started) {
     reporter_.load_queue(now);
   } else if (change == shutdown_requested) {
+    is_shutting_down_ = true;
     exit_deadline_ = now + exit_delay_max;
   } else if (change == route_changed) {
     reporter_.schedule_request(now);
@@ -204,7 +205,7 @@ void InboxClient::handle_timeout(TimePoint now) {
 }
 
 TimePoint InboxClient::get_read_time() const {
-  return read_time_ == no_deadline || is_reading_ || !session_.has_grant()
+  return read_time_ == no_deadline || is_reading_ || is_shutting_down_ || !session_.has_grant()
              ? no_deadline
              : std::max(read_time_, retry_time_);
 }

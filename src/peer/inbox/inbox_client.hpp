@@ -63,6 +63,8 @@ class InboxClient final : public overlay::Component {
   std::uint32_t failure_count_ = 0;
   std::uint32_t session_count_ = 0;
   bool is_reading_ = false;
+  /// Unread entries then wait for the next start, at which the application can show their events.
+  bool is_shutting_down_ = false;
 };
 
 }  // namespace cedarline::peer

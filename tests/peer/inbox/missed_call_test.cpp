@@ -82,6 +82,16 @@ TEST_F(MissedCallTest, RingIsListedIfEitherEndCrashesOrTheCalleeShutsDown) {
   EXPECT_EQ(list_calls(ann), Lines(3, "bob no_answer"));
 }
 
+TEST_F(MissedCallTest, EventForARingThatAShutdownEndsFollowsTheNextStart) {
+  ring_ann();
+  ann->request_shutdown();
+  network.run_for(1s);
+  ann->kill_process();
+  EXPECT_EQ(count_events(), 0);
+  start_peer(ann);
+  EXPECT_EQ(count_events(), 1);
+}
+
 TEST_F(MissedCallTest, AnsweredDeclinedAndCancelledCallsAreNotListed) {
   for (const CommandKind kind : {answer, reject, hang_up}) {
     const CallId call_id = ring_ann();
@@ -93,6 +103,30 @@ TEST_F(MissedCallTest, AnsweredDeclinedAndCancelledCallsAreNotListed) {
   bob->submit_command({.kind = call, .user = "ann", .call_id = CallId{7}});
   run_successfully(bob, {.kind = hang_up, .call_id = CallId{7}});
   EXPECT_EQ(list_calls(ann), Lines{});
+}
+
+// journal/outside-test-account-features.md
+TEST_F(MissedCallTest, ExpectedFailureRejectionConcurrentWithTheCallersHangUpIsNotListed) {
+  const CallId call_id = ring_ann();
+  bob->submit_command({.kind = hang_up, .call_id = call_id});
+  run_successfully(ann, {.kind = reject, .call_id = call_id});
+  EXPECT_EQ(list_calls(ann), Lines{});
+}
+
+// journal/outside-test-account-features.md
+TEST_F(MissedCallTest, ExpectedFailureRetransmittedReportKeepsTheDialTime) {
+  ann->kill_process();
+  const std::int64_t dial_time = cluster.get_unix_time();
+  bob->submit_command({call, "ann"});
+  network.run_for(4s);
+  network.filter = [](const Packet& /*packet*/) { return false; };
+  network.run_for(3500ms);
+  network.filter = [](const Packet& /*packet*/) { return true; };
+  start_peer(ann);
+  ASSERT_EQ(count_events(), 1);
+  EXPECT_NEAR(
+      get_last_event(ann, EventKind::missed_call).missed_call.time.time_since_epoch().count(),
+      dial_time, 1);
 }
 
 TEST_F(MissedCallTest, BlockedCallerLeavesNoneWithOrWithoutTheDirectory) {
@@ -107,6 +141,17 @@ TEST_F(MissedCallTest, BlockedCallerLeavesNoneWithOrWithoutTheDirectory) {
   start_peer(ann);
   EXPECT_EQ(list_calls(ann), Lines{"carl offline"});
   EXPECT_TRUE(bob->records[overlay::StateKey::missed_calls].empty());
+}
+
+// journal/outside-test-account-features.md
+TEST_F(MissedCallTest, ExpectedFailureCallerWhoWasBlockedAtTheDialIsNotListedAfterAnUnblock) {
+  run_successfully(ann, {block_user, "bob"});
+  cut_off_peer(*bob);
+  ASSERT_EQ(dial(bob, "ann"), ErrorCode::unreachable);
+  run_successfully(ann, {unblock_user, "bob"});
+  network.filter = nullptr;
+  network.run_for(60s);
+  EXPECT_EQ(list_calls(ann), Lines{});
 }
 
 TEST_F(MissedCallTest, InvisibleCalleeGetsTheEventAndSendsTheCallerNothing) {
@@ -192,6 +237,20 @@ TEST_F(MissedCallTest, NextAccountOfANameDoesNotGetAReportThatWasQueuedBeforeThe
   EXPECT_EQ(list_calls(ann), Lines{});
   run_successfully(bob, {.kind = hang_up, .call_id = ring_ann()});
   EXPECT_EQ(list_calls(ann), Lines{"bob no_answer"});
+}
+
+TEST_F(MissedCallTest, NextAccountOfANameDoesNotGetAReportThatWasQueuedAfterTheDeletion) {
+  run_successfully(ann, {.kind = delete_account, .password = password});
+  network.run_for(5s);
+  cut_off_peer(*bob);
+  ASSERT_EQ(dial(bob, "ann"), ErrorCode::unreachable);
+  network.run_for(10s);
+  run_successfully(ann, {create_account, "ann", password});
+  run_successfully(ann, make_sign_in("ann"));
+  network.filter = nullptr;
+  network.run_for(60s);
+  ASSERT_TRUE(bob->records[overlay::StateKey::missed_calls].empty());
+  EXPECT_EQ(list_calls(ann), Lines{});
 }
 
 TEST_F(MissedCallTest, ListOutlastsAPowerLossAndIsInTheBackupAndTheExport) {
