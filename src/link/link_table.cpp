@@ -11,6 +11,13 @@ namespace {
 
 constexpr std::size_t prefetched_transmissions_max = 4;
 
+/// A short round trip does not predict the scheduling delay of a busy responder.
+Duration get_retransmit_interval(const RttEstimator& rtt, int timeout_count) {
+  constexpr Backoff interval_min{100ms, 1600ms};
+  return std::max(rtt.get_retransmit_interval(timeout_count),
+                  interval_min.get_limit(std::max(timeout_count - 2, 0)));
+}
+
 void increment_saturating(std::uint8_t& counter) { counter += counter < UINT8_MAX ? 1 : 0; }
 
 }  // namespace
@@ -68,8 +75,8 @@ void LinkTable::send_transmission(TimePoint now, std::uint32_t request_id) {
   transmission.timer =
       link == nullptr ? transmission.deadline
                       : std::min(transmission.deadline,
-                                 now + connections_.get_rtt_estimator(link).get_retransmit_interval(
-                                           transmission.timeout_count));
+                                 now + get_retransmit_interval(connections_.get_rtt_estimator(link),
+                                                               transmission.timeout_count));
   timers_.emplace(transmission.timer, request_id);
   if (link == nullptr) {
     return;
@@ -160,12 +167,45 @@ ResponseCallback LinkTable::finish_transmission(std::uint32_t request_id) {
   return std::move(entry.mapped()->callback);
 }
 
+void LinkTable::set_queue_delay(TimePoint now, Duration delay) {
+  if (delay < SocketBacklog::delay_min) {
+    backlog_.reset();
+  } else {
+    backlog_.get_mutable().add_sample(now, delay);
+  }
+}
+
+bool LinkTable::try_postpone_retransmission(TimePoint now, std::uint32_t request_id) {
+  if (!backlog_.is_allocated()) {
+    return false;
+  }
+  Transmission& transmission = *transmissions_.at(request_id);
+  const Duration timeout = connections_.get_rtt_estimator(connections_.find_link(transmission.link))
+                               .get_retransmit_timeout();
+  if (transmission.attempt == 0 ||
+      backlog_->get_read_time(now) >= transmission.last_send_time + timeout) {
+    return false;
+  }
+  timers_.erase({transmission.timer, request_id});
+  transmission.timer = std::min(transmission.deadline, now + timeout);
+  timers_.emplace(transmission.timer, request_id);
+  return true;
+}
+
+bool LinkTable::is_queued_copy(TimePoint now, const Message& message) {
+  return backlog_.is_allocated() && message.request && message.source.protocol == Protocol::udp &&
+         !backlog_.get_mutable().try_add_request(now, *message.request);
+}
+
 void LinkTable::handle_timeout(TimePoint now) {
   connections_.erase_idle_links(now);
   while (poll_timeout() <= now) {
     const std::uint32_t request_id = timers_.begin()->second;
     Transmission& transmission = *transmissions_.at(request_id);
     if (now < transmission.deadline) {
+      if (try_postpone_retransmission(now, request_id)) {
+        continue;
+      }
       increment_saturating(transmission.timeout_count);
       // Other channels are left out: a supernode that was paused would reset all its links at once.
       if (transmission.destination == Channel::attachment_server) {
@@ -280,7 +320,8 @@ bool LinkTable::handle_frame(TimePoint now, Link& link, FrameType type, wire::Re
     handle_response(now, link, *message.request, message.payload);
   } else if (!link.is_initiator && !link.has_remote_session && !is_open_without_ticket(channel)) {
     ++drops_.unauthenticated;
-  } else if (Handler* handler = handlers_.find_handler(channel)) {
+  } else if (Handler* handler = handlers_.find_handler(channel);
+             handler != nullptr && !is_queued_copy(now, message)) {
     current_request_ = message.request ? &*message.request : nullptr;
     handler->handle_message(now, message);
     current_request_ = nullptr;

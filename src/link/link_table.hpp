@@ -10,6 +10,7 @@
 #include "link/connections.hpp"
 #include "link/frame_reassembler.hpp"
 #include "link/handler_table.hpp"
+#include "link/socket_backlog.hpp"
 
 namespace cedarline::link {
 
@@ -55,6 +56,9 @@ class LinkTable final : public Node, private Connections::Owner {
   /// Repeats the transmissions that have timed out, without their back-off.
   void handle_route_change(TimePoint now);
 
+  /// Sets how long the next UDP datagram, of any family, has waited in the socket.
+  void set_queue_delay(TimePoint now, Duration delay);
+
   /// Takes the datagrams of wire::Family::link.
   void handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram) override {
     connections_.handle_datagram(now, source, datagram);
@@ -93,6 +97,10 @@ class LinkTable final : public Node, private Connections::Owner {
                     std::uint8_t attempt);
   void start_transmission(TimePoint now, Transmission transmission);
   void send_transmission(TimePoint now, std::uint32_t request_id);
+  /// Returns false unless the response may be waiting in this peer's socket.
+  bool try_postpone_retransmission(TimePoint now, std::uint32_t request_id);
+  /// Returns whether an earlier copy of the request was handled while this one was in the socket.
+  bool is_queued_copy(TimePoint now, const Message& message);
   void stop_awaiting_handshake(LinkId link, std::uint32_t request_id);
   /// Removes the transmission and returns its callback.
   ResponseCallback finish_transmission(std::uint32_t request_id);
@@ -115,6 +123,7 @@ class LinkTable final : public Node, private Connections::Owner {
   absl::btree_set<std::pair<TimePoint, std::uint32_t>> timers_;
   Lazy<absl::btree_set<std::pair<LinkId, std::uint32_t>>> awaiting_handshake_;
   Lazy<FrameReassembler> reassembler_;
+  Lazy<SocketBacklog> backlog_;
   std::uint32_t request_count_ = 0;
   /// The request whose handler is running. Only a response to it measures the round trip.
   const RequestHandle* current_request_ = nullptr;

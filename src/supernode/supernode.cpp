@@ -99,6 +99,7 @@ void Supernode::prefetch_state(int depth, std::optional<UserId> sender,
 }
 
 void Supernode::set_queue_delay(TimePoint now, Duration delay) {
+  context_.links.set_queue_delay(now, delay);
   if (estimator_) {
     estimator_->set_socket_delay(delay);
   }

@@ -187,6 +187,53 @@ TEST_F(LinkTest, FirstRequestTakesTwoRoundTripsAndNamesTheSession) {
   EXPECT_EQ(client.port.get_rtt(client.port.connect(network.now, server_address)), 50ms);
 }
 
+/// The responses to one request are lost.
+struct LinkBacklogTest : LinkTest {
+  void SetUp() override {
+    ASSERT_TRUE(exchange_request("first"));
+    server->payloads.clear();
+    network.filter = [this](Packet& packet) {
+      const bool is_request = packet.destination.address == server_address;
+      request_count += is_request ? 1 : 0;
+      return is_request;
+    };
+  }
+
+  /// `table` reads datagrams that have waited for `delay` throughout.
+  void run_request(LinkTable& table, Duration delay, Duration duration) {
+    client.port.send_request(network.now, client.port.connect(network.now, server_address),
+                             server_channel, as_byte_view("second"), 5s, {});
+    for (; duration > 0s; duration -= 10ms) {
+      table.set_queue_delay(network.now, delay);
+      network.run_for(10ms);
+    }
+  }
+
+  int request_count = 0;
+};
+
+TEST_F(LinkBacklogTest, CopyThatWaitedBehindItsOriginalIsNotHandled) {
+  run_request(server->table, 1s, 600ms);
+  EXPECT_GT(request_count, 2);
+  EXPECT_EQ(server->payloads.size(), 1);
+  network.run_for(2s);
+  EXPECT_GT(server->payloads.size(), 1);
+}
+
+TEST_F(LinkBacklogTest, RequestIsNotRepeatedWhileItsResponseMayBeUnread) {
+  run_request(client.table, 1s, 900ms);
+  EXPECT_EQ(request_count, 1);
+  network.run_for(400ms);
+  EXPECT_GT(request_count, 1);
+}
+
+TEST_F(LinkBacklogTest, ShortRoundTripDoesNotRepeatARequestWithin100Ms) {
+  run_request(client.table, 0s, 90ms);
+  EXPECT_EQ(request_count, 1);
+  network.run_for(20ms);
+  EXPECT_EQ(request_count, 2);
+}
+
 TEST_F(LinkTest, HandshakeBeforeTheTicketSavesTheFirstRequestARoundTrip) {
   client.table.set_ticket(nullptr);
   client.table.start_handshake(network.now, server_address);
