@@ -11,13 +11,6 @@ namespace {
 
 constexpr std::size_t prefetched_transmissions_max = 4;
 
-/// A short round trip does not predict the scheduling delay of a busy responder.
-Duration get_retransmit_interval(const RttEstimator& rtt, int timeout_count) {
-  constexpr Backoff interval_min{100ms, 1600ms};
-  return std::max(rtt.get_retransmit_interval(timeout_count),
-                  interval_min.get_limit(std::max(timeout_count - 2, 0)));
-}
-
 void increment_saturating(std::uint8_t& counter) { counter += counter < UINT8_MAX ? 1 : 0; }
 
 }  // namespace
@@ -75,8 +68,8 @@ void LinkTable::send_transmission(TimePoint now, std::uint32_t request_id) {
   transmission.timer =
       link == nullptr ? transmission.deadline
                       : std::min(transmission.deadline,
-                                 now + get_retransmit_interval(connections_.get_rtt_estimator(link),
-                                                               transmission.timeout_count));
+                                 now + connections_.get_rtt_estimator(link).get_retransmit_interval(
+                                           transmission.timeout_count));
   timers_.emplace(transmission.timer, request_id);
   if (link == nullptr) {
     return;

@@ -227,13 +227,6 @@ TEST_F(LinkBacklogTest, RequestIsNotRepeatedWhileItsResponseMayBeUnread) {
   EXPECT_GT(request_count, 1);
 }
 
-TEST_F(LinkBacklogTest, ShortRoundTripDoesNotRepeatARequestWithin100Ms) {
-  run_request(client.table, 0s, 90ms);
-  EXPECT_EQ(request_count, 1);
-  network.run_for(20ms);
-  EXPECT_EQ(request_count, 2);
-}
-
 TEST_F(LinkTest, HandshakeBeforeTheTicketSavesTheFirstRequestARoundTrip) {
   client.table.set_ticket(nullptr);
   client.table.start_handshake(network.now, server_address);
