@@ -11,4 +11,5 @@ socket delayed permits by up to 2.5 s. No further attempt was made.
 
 A flood also delays a signed-in client's new TCP connection. Its first bytes tell it from a sign-in's, and accepting it is the cost that the limit bounds.
 
-**Tests.** `OverloadTest.ExpectedFailureExcessLoadCostsNoGrants` and `ExpectedFailureFloodDelaysNoTcpConnection`.
+**Later.** Resumes are no longer refused for a socket's delay ([goodput.md](goodput.md)), and `OverloadTest.ExcessLoadCostsNoGrants` passes.
+The delay of TCP connections is still open: `ExpectedFailureFloodDelaysNoTcpConnection`.

@@ -4,6 +4,7 @@ import json
 import os
 import signal
 import subprocess
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -15,6 +16,8 @@ from driver import CEDARLINE, Message, run_cedarline, run_successfully, wait_unt
 
 ACCOUNTS_OPTION = "--accounts=4000"
 KINDS = ["resume", "password_sign_in", "contact_write", "permit", "list_read"]
+# permit_wait of src/base/constants.hpp.
+PERMIT_WAIT_SECONDS = 3.1
 
 
 @pytest.fixture(name="cluster")
@@ -81,10 +84,13 @@ def test_threads_share_the_sign_in_capacity(cluster: Cluster) -> None:
     for replica in cluster.replicas:
         replica.set_config_value("threads", 4)
     start_replicas(cluster.replicas)
+    hold_end_time = time.monotonic() + PERMIT_WAIT_SECONDS
     generator = Generator(cluster)
     for replica in cluster.replicas:
         replica.set_config_value("sign_in_capacity", 90)
         wait_until(lambda: replica.get_metric("admission_rate") == 30)
+    # A replica that has just started holds its grants, and the next one would refuse their copies.
+    time.sleep(max(hold_end_time - time.monotonic(), 0))
     measured = generator.read_events()["measured"]
     granted_count = measured["resume"]["succeeded"] + measured["password_sign_in"]["succeeded"]
     assert 90 < granted_count < 90 * (measured["elapsed_s"] + 1)
