@@ -310,7 +310,8 @@ Verdict Witness::judge_confirmation(const Question& question, const crypto::Tick
   if (table.record_process(claims, question.list_version)) {
     store_.mark_changed();
   }
-  return Verdict::granted;
+  return table.is_list_outdated(question.callee, question.list_version) ? Verdict::list_outdated
+                                                                        : Verdict::granted;
 }
 
 }  // namespace cedarline::witness

@@ -99,6 +99,13 @@ void ListSynchronizer::handle_grant(TimePoint now, const overlay::SessionInfo& s
   }
 }
 
+// An unconfirmed change may be that block, and start_session has replaced the key for it.
+void ListSynchronizer::handle_missing_block() {
+  if (!book_.has_unconfirmed_changes()) {
+    own_record_.start_session(std::nullopt);
+  }
+}
+
 void ListSynchronizer::end_session(TimePoint now) {
   cache_.flush_changes(now);
   book_.reset_contacts(now, {});
@@ -316,9 +323,14 @@ overlay::StoredBlock ListSynchronizer::find_stored_block(UserId user) const {
   if (!is_book_current() || is_block_uncertain(user)) {
     return {};
   }
-  // The witnesses may know of the uncertain changes, whose users are screened here.
+  // The witnesses may know of the uncertain changes, whose users are screened here. Before the
+  // grant no change is sent, and counting one would hide a block that the stored lists lack.
+  const overlay::SessionInfo* session = directory_.get_session();
+  const bool has_grant =
+      session != nullptr && session->confirmation == overlay::Confirmation::directory;
+  const std::uint32_t sent_change_count = has_grant ? open_change_count_ : 0;
   const auto list_version =
-      static_cast<std::uint32_t>(book_.get_header().list_version + open_change_count_ +
+      static_cast<std::uint32_t>(book_.get_header().list_version + sent_change_count +
                                  book_.get_table()->get_unconfirmed_changes().size());
   if (book_.is_blocked(user)) {
     return {present, list_version};

@@ -25,6 +25,8 @@ class ListSynchronizer {
   void start_session(TimePoint now, const overlay::SessionInfo& session);
   /// For a restored session.
   void handle_grant(TimePoint now, const overlay::SessionInfo& session);
+  /// The stored lists of a restored session lack a block. It has no presence until they are read.
+  void handle_missing_block();
   void end_session(TimePoint now);
   /// After a rotation of the directory's keys, only a read of the list replaces the presence key.
   void schedule_key_check(TimePoint now);

@@ -236,6 +236,8 @@ void PresenceClient::handle_change(TimePoint now, overlay::Change change) {
       load_device_presence(*session);
       attachments_.set_invisible(now, is_invisible());
     }
+  } else if (change == user_blocked && !has_confirmed_session()) {
+    synchronizer_.handle_missing_block();
   } else if (change == session_confirmed && session != nullptr) {
     start_publication(now, *session);
   } else if (change == session_resumed && session != nullptr) {

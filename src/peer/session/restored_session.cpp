@@ -100,6 +100,13 @@ void Session::handle_confirmation(TimePoint now) {
   }
 }
 
+void Session::handle_witnessed_block(TimePoint now) {
+  if (active_ && !is_session_reported()) {
+    context_.broadcast.handle_change(now, Change::user_blocked);
+    handle_confirmation(now);
+  }
+}
+
 void Session::handle_witnessed_takeover(TimePoint now) {
   if (sign_in_.is_resuming() && !has_grant()) {
     sign_in_.fail_resume(now, {ErrorCode::superseded});

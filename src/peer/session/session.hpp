@@ -62,6 +62,8 @@ class Session final : public overlay::Component,
   bool is_attached_before_grant() const { return active_ && !active_->attachments.empty(); }
   /// Enough witnesses, or the directory without a grant, have confirmed the ticket of the session.
   void handle_confirmation(TimePoint now);
+  /// The witnesses have confirmed the ticket, and hold a later list version than the stored one.
+  void handle_witnessed_block(TimePoint now);
   /// The witnesses hold a later login of another installation.
   void handle_witnessed_takeover(TimePoint now);
   /// Returns the ticket of a restored session that a newer one has ended, while the resume has yet

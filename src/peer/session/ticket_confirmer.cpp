@@ -100,6 +100,8 @@ void TicketConfirmer::ask_witnesses(TimePoint now) {
 void TicketConfirmer::handle_result(TimePoint now, const Result<>& result) {
   if (result) {
     session_.handle_confirmation(now);
+  } else if (result.error().code == ErrorCode::blocked) {
+    session_.handle_witnessed_block(now);
   } else if (result.error().code == ErrorCode::superseded) {
     session_.handle_witnessed_takeover(now);
   } else if (result.error().code == ErrorCode::stale_state) {

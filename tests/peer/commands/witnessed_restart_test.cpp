@@ -139,6 +139,43 @@ TEST_F(RolledBackBlockTest, BlockedCallerDoesNotRingThroughWitnessesThatJoinedLa
   expect_no_ring_without_the_directory();
 }
 
+TEST_F(RolledBackBlockTest, BlockedContactSeesNoPresence) {
+  block_and_roll_back();
+  expect_no_ring_without_the_directory();
+  EXPECT_EQ(ann->count_events(EventKind::signed_in), 2);
+  EXPECT_EQ(get_shown_presence(), Presence::offline);
+
+  cluster.restart_replicas();
+  network.run_for(40s);
+  ASSERT_EQ(get_outcome(ann->run_command({unblock_user, "bob"})), ok);
+  network.run_for(presence_lag_max);
+  EXPECT_EQ(get_shown_presence(), Presence::online);
+}
+
+TEST_F(RolledBackBlockTest, BlockedCallerDoesNotRingWhileAListChangeWaitsForTheResume) {
+  block_and_roll_back();
+  expect_no_ring_without_the_directory();
+  ann->submit_command({add_contact, "carl"});
+  EXPECT_NE(get_outcome(bob->run_command({call, "ann"})), ok);
+  EXPECT_EQ(ann->count_events(EventKind::ringing), 0);
+}
+
+// journal/outside-test-rings.md
+TEST_F(WitnessedRestartTest, ExpectedFailureRolledBackDeviceStaysInvisible) {
+  ann->start_process();
+  network.run_for(30s);
+  const auto snapshot = ann->records;
+  ASSERT_EQ(get_outcome(ann->run_command({.kind = set_presence, .presence = Presence::invisible})),
+            ok);
+  network.run_for(presence_lag_max);
+  ann->kill_process();
+  kill_replicas();
+  ann->records = snapshot;
+  ann->start_process();
+  network.run_for(20s);
+  EXPECT_EQ(get_shown_presence(), Presence::offline);
+}
+
 TEST_F(WitnessedRestartTest, DeviceWithABlockRingsForOtherCallers) {
   ann->start_process();
   ASSERT_EQ(get_outcome(ann->run_command({block_user, "carl"})), ok);
