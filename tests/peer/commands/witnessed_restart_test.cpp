@@ -161,6 +161,17 @@ TEST_F(RolledBackBlockTest, BlockedCallerDoesNotRingWhileAListChangeWaitsForTheR
 }
 
 // journal/outside-test-rings.md
+TEST_F(RolledBackBlockTest, ExpectedFailureUnsentBlockHidesNoEarlierOne) {
+  block_and_roll_back();
+  expect_no_ring_without_the_directory();
+  ann->submit_command({block_user, "carl"});
+  network.run_for(1s);
+  restart_peer(*ann);
+  network.run_for(20s);
+  EXPECT_NE(get_outcome(bob->run_command({call, "ann"})), ok);
+}
+
+// journal/outside-test-rings.md
 TEST_F(WitnessedRestartTest, ExpectedFailureRolledBackDeviceStaysInvisible) {
   ann->start_process();
   network.run_for(30s);
