@@ -473,7 +473,7 @@ TEST_F(WitnessTest, RolledBackListRingsForNobody) {
   join_roster();
   const link::SessionId caller{bob, make_epoch(1)};
   send_inquiry(make_confirmation({ann, make_epoch(1, 1)}, 8));
-  EXPECT_EQ(send_inquiry(make_confirmation({ann, make_epoch(1, 2)}, 7))->verdict, granted);
+  EXPECT_EQ(send_inquiry(make_confirmation({ann, make_epoch(1, 2)}, 7))->verdict, list_outdated);
   EXPECT_EQ(ask_ring(caller, {ann, make_epoch(1, 2)}, roster, 7), list_outdated);
   EXPECT_EQ(ask_ring(caller, {ann, make_epoch(1, 2)}, roster, 8), granted);
   EXPECT_EQ(ask_ring({ann, make_epoch(1, 2)}, caller), granted);
