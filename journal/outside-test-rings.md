@@ -1,12 +1,13 @@
 # Outside test of rings, takeovers and privacy
 
-**Tested by** a model that wrote none of the code, on real processes in one network namespace for each run, at a load average of 100 to 300 on 32 cores.
+**Tested by** a model that wrote none of the code, for about 22 minutes, on real processes in one network namespace for each run, at a load average of 100 to 300 on 32 cores.
 Except in the run with the defaults, `memory_kib` was 8: at that load, four networks of 64 supernodes did not finish their password hashes in 3 minutes.
 
 | Run | Result |
 |---|---|
 | The defaults, 64 supernodes | `witness_coverage` was 1 at 34 s after the start of `up`. With every replica killed and a third of the supernodes and the callee restarted, the first call rang. A device that was replaced while off neither rang nor dialled |
 | Random faults, twice for 7 minutes, once with 8% UDP loss: outages, restarts, pauses and splits of the pool, with replaced devices paused, cut off or rolled back | 3,655 dials, 1,844 rings and 216 takeovers. No replaced session rang, dialled or connected, and its calls ended within 5 s. Six long calls never ended |
+| The same with the fixes and 15% UDP loss | 1,563 dials, 701 rings and 105 takeovers, with the same result. An invisible user rang on a new device, which is [a known limit](bug-unconfirmed-choice-leaks-presence.md). In outages, 4 of 123 ordinary calls failed, as did many to users whose list changes had failed; those were not analysed |
 | A witness permit, restarts of none, a third or all of the witnesses, and a takeover that no notice reaches; 21 times | The ring ended within 15.0 s, and the new device signed in after at least 16.0 s |
 | Every supernode killed, twice with and twice without the directory, among 30 peers without uptime | Four calls went on, with up to 6.1 s of silence. Without the directory no new call rang, as that pool has no roster |
 | 29 cases of blocks, the call policy, invisibility, sign-outs and deletions before an outage, most with a rolled-back state directory | The finds below |
