@@ -367,8 +367,8 @@ void RelayReserver::update_reservations(Schedule& schedule, const Demand& demand
     if (!is_healthy(schedule, demand, *path)) {
       continue;
     }
-    granted_count += path->has_relay_answered ? 1 : 0;
-    request_count += path->has_relay_answered ? 0 : 1;
+    granted_count += static_cast<std::size_t>(path->has_relay_answered);
+    request_count += static_cast<int>(!path->has_relay_answered);
     if (path->is_confirmed()) {
       working_paths.insert(
           path->id == demand.receive_path ? working_paths.begin() : working_paths.end(), path);
