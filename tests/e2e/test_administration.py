@@ -138,6 +138,18 @@ def test_operators_deletion_erases_the_devices_lists(network: Network, admin: Ad
     assert not (network.directory / "lea/contacts").exists()
 
 
+@pytest.mark.xfail(reason="journal/outside-test-account-features.md", strict=True)
+def test_next_account_of_a_name_gets_no_call_report(network: Network, admin: Admin) -> None:
+    caller = start_user(network, "report-caller")
+    start_user(network, "report-callee")
+    call_id = caller.run_command("call", user="report-callee")["call_id"]
+    caller.run_command("hang_up", call_id=call_id)
+    admin.run_command("delete-account", "report-caller")
+    caller.run_command("create_account", user="report-caller", password="another password")
+    caller.run_command("sign_in", user="report-caller", password="another password")
+    assert not caller.try_command("get_call_report", call_id=call_id)["ok"]
+
+
 def test_number_with_a_leading_zero_is_decimal(admin: Admin) -> None:
     for _ in range(10):
         admin.run_command("set-sign-up", "open")
