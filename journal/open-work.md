@@ -1,59 +1,99 @@
 # Open work in 0.3
 
-What the known issues do not show: what was not run, what got worse, and what must be decided. All testers were models. Nearly every run
-shared 32 cores with seven other workloads, at a load of 100 to 290, so real-time results are weak and long simulations were cut short.
+What the known issues do not show: what was not run, what got worse, and what must be decided. All testers and reviewers were models. Nearly every run
+shared 32 cores with seven other workloads, at a load of 50 to 290, so real-time results are weak and long simulations were cut short.
 
 ## Mechanisms
 
 | Mechanism | State |
 |---|---|
-| [Witnesses](witness-protocol.md), [rosters](roster-records.md), [certificates](certificates.md) | Built. [`slow-replica-links` still misses its target](outage-storms.md#runs), and few seeds ran on the last code. No rival design was built. A refusal by 13 signatures has no model, and neither have the floors' list versions and installations |
-| [Even counts](even-counts.md) | Built. The audit passed on its own seed at each count, and on seven of eight fresh ones; [the eighth](login-order.md#two-late-challenges) was not repeated after its fix. [Slow disks](slow-disks.md) still slow a restart. The three directories have [9,631 lines](migration.md#the-size-of-the-recovery-code) |
-| [Debian 13](debian-13.md) | It builds. [`make test` ran in part](debian-13.md#the-whole-script), with three failures. The upgrade passed before even counts and witnesses |
-| [Administration](administration.md) | Built, without a model, a broken build or a fuzz target. `real-morning` has not run with it. A running session outlives a raised minimum version. `restore` can revive a used token |
+| [Witnesses](witness-protocol.md), [rosters](roster-records.md), [certificates](certificates.md) | Built, and [improved](outage-storms.md). No rival design was built. `shared-patch` and `flash-storm` have not run on real processes, and no scenario but `slow-replica-links` and `pool-loss-without-quorum` on three fresh seeds. That all clients resume within 10 minutes of the return is not shown. The median takeover was not compared with one without witnesses. A refusal by 13 signatures has no model |
+| [Even counts](even-counts.md) | The schedules, procedures and disk sweeps pass at 3 to 6 replicas, and the audit on its own seed and 7 of 8 fresh ones. That was before the last changes. The three directories have 9,631 lines |
+| [Debian 13](debian-13.md) | It builds. `make test` was stopped there at 46% of the end-to-end tests, with three failures: two are fixed, and a silent peer in `test_upgrade` is not traced. The script has never run to its end |
+| [Administration](administration.md) | Built, without a model, a broken build or a fuzz target. A running session outlives a raised minimum version. `restore` can revive a used token |
+| Missed calls, contact requests | Built. Their cost on the thread that applies the log is not measured, and the harness does not use the call policy |
+| [SIP gateway](sip-gateway.md), PCM frames, C interface, proxy | Built. Hold is not forwarded. No real sound device or systemd was tried. The idle client takes 12.0 to 12.2 MB, against 12 |
+| Metrics of supernodes (`peer --metrics`) | Not in this version |
 | [Certified stores](certified-stores.md) | A wrongly applied entry is still found only by a comparison. The seeded schedules do not run its rules |
 | [Supernode standing](supernode-standing.md) | The security rows are only narrowed. The eviction rule has no model |
 | [Low rate](low-rate.md) | Slow ends can still drop a call after a pool loss: `split-group-presence` did with seed 2 |
+| [Full size](time-at-full-size.md) | Two invalid runs, before most of the speed work. The next needs four cores on each client machine. Nothing was done for 30M |
 
-[Some formats](migration.md) of earlier versions are still handled where they are read. A client command is still described once for each interface.
+The `migration` module lacks disks without a network id, old log entries, key files, contact tables and uptime histories. The README and the manual are not yet restructured, and the journal has no index.
+
+## Speed
+
+| Figure | 0.2 | Now (worst) | Target | Entry |
+|---|---|---|---|---|
+| `total-pool-loss`: failed calls; orphans | 2.6-2.9%; 11.1 s | **0.42-0.56%**; 3.9 s | 0.5%; 4 s | [Cold standby](cold-standby.md) |
+| `broken-release`, one seed | 1.8% | 0.03% | 0.2% | |
+| `distant-calls`, unforced failures | 200-245 | **39-52** | 20 | [Ring latency](ring-latency.md) |
+| Ring: median on good links; p99 on consumer links | 0.43; 2.1-2.3 s | 0.29; **1.44-1.67 s** | 0.30; 1.5 s | |
+| Goodput at 1.5 and 10 times the capacity | 74-78; 68-72% | **76-85; 86-90%** | 90% | [Goodput](goodput.md) |
+| Against Kamailio: resume; password | 1.9; 5.1 | **2.2 (1.5); 5.9 (4.3)** | 3; 8 | [Directory CPU](directory-cpu.md) |
+| Against Kamailio: direct; relayed call | 1.5; 0.6 | **1.5 (0.8); 1.1 (0.75)** | 2.5; 1.2 | |
+| Relay against coturn | 2.4 | **1.8 (1.5)** | 2.4 | |
+| First call, p99 | 1,160 ms | 143-168 ms | 200 ms | |
+| Datagrams of a stranger's 10 s ring: direct; relayed | 81; 226 | **27; 73** in virtual time, and **27**; 54 in the benchmark | 25; 60 | [Datagrams](call-datagrams.md) |
+| A start: CPU; handshakes | 12.3 ms; 12 | **About 13.4 ms**, estimated; **7** | 4 ms; 4 | [Start cost](start-cost.md) |
+
+The benchmark's host was noisy, which favours these ratios, and the ratios of 0.2 in this table are from a quiet one. In absolute CPU time, direct calls and resumes are slower than in 0.2. The directory's share of a direct call has had no
+attempt. The [collapse](queue-collapse.md) is narrowed, not removed.
+
+## Scenarios
+
+Simulated, one seed each unless an entry above says otherwise.
+
+- `real-morning` misses its time to callable (3.03 to 3.23 s, against 3) and its directory amplification (2.0 to 2.15, against 1.5).
+- `pool-loss` with seed 101 misses `audio_gap_p99` with 2.05 s. Not traced.
+- `sharp-storm`, `redial-morning`, `cascade` and `cold-start` (10,000 clients) and `flaky-pool` (5,000) met their targets for failed calls. `retry-flood` kept its amplification at a fifth of its size.
+- **Not run on this code:** any storm on real processes but the tests' small ones; the reproduction scripts of earlier finds, which last ran at 5f20a9b (135 of 140 held; [the other five are replaced](signed-history.md)); `tools/check_installation.sh`.
 
 ## Outside tests
 
 | Topic | Minutes | Result | Not tried |
 |---|---|---|---|
-| Directory, 3 to 6 replicas, stores, histories | 31 | No lost write in 55 runs with 34,000 writes. The audit's outages of 18 s came from its own router, short of CPU time. Three more audits at four replicas failed, mostly through two faults of the audit's checker, now fixed | Real power loss, EIO, witnesses during `restore` |
-| Witnesses | 33 | No stale ring. [Six finds](bug-outage-finds.md), five fixed | Delay, loss, lease expiry, splits |
-| Accounts, invisible users | 28 | Six finds fixed, two of them leaks. [Three open](bug-revocation-leftovers.md) | Partitions, `restore`, the library, size limits |
-| Sessions | 26 | Three finds fixed, two open; all concern password changes or copied state | Power loss, partitions, a program written for 0.2 |
+| Directory, 3 to 6 replicas, stores, histories | 31 | No lost write in 55 runs with 34,000 writes | Real power loss, EIO, witnesses during `restore` |
+| Witnesses | 33 | No stale ring. [Five finds](bug-outage-finds.md), since fixed or narrowed | Delay, loss, lease expiry, splits |
+| Accounts, invisible users | 28 | Eight finds fixed, two of them leaks. [One open](bug-revocation-leftovers.md) | Partitions, `restore`, the library, size limits |
+| Sessions | 26 | Three finds fixed, two narrowed; all concern password changes or copied state | Power loss, partitions, a program written for 0.2 |
 
-No second tester has tried these fixes, the erasure of witnesses, the removal of a hung leader, or the supervisor's TLS server. The 2,005 random outages preceded them. Small finds without a test:
+The entries `outside-test-*.md` have the later ones. No tester has tried the erasure of witnesses, the removal of a hung leader, the supervisor's TLS server, the repair of a replica's files, the store's migration, slow disks, paced sign-ins,
+cold standbys, refusals before the handshake, a supernode's shedding of invites, PCM frames, echo cancellation, or the testers' own fixes.
 
-- A suspended or deleted supernode stays listed for about 20 s. A user named like `1.2.3.4` cannot be banned by name. A JWT with `typ: at+jwt` is refused with a message about its signature.
+The audit failed with seed 101 at four replicas: under delays of up to 6 s, an older login displaced a newer one. The audit allows 1 s, which is stricter than the promise's measured round trips. The dating was improved, and the seed not run again.
 
-## Guarantees that are weaker than before witnesses
+Challenges are dropped while a replica lacks an exact log clock. That wait was only shortened.
+
+## Guarantees that are weaker than in 0.2
 
 - [Lost witnesses block password sign-ins](bug-lost-witnesses-block-sign-ins.md) for up to a lease. Version 0.2 kept `storm_recovery` there.
-- A callee that is paused with its clock rings for the rest of a witness permit. If the caller's machine is paused with it, [it can also answer](answer-permits.md).
-- A resume no longer excludes a clone of a whole machine at once. After a password change during a call, a modified copy can dial until that call ends.
+- A callee that is paused with its clock rings for the rest of its permit: 3 s instead of 2, or 15 s from witnesses. If the caller's machine is paused with it, [it can also answer](answer-permits.md).
+- A resume no longer excludes a clone of a whole machine at once, and after a storm the witnesses may hear of it only 42 minutes later. After a password change during a call, a modified copy can dial until that call ends.
+- A device whose state directory is rolled back during an outage [can ring for callers whom it should refuse](outside-test-rings.md).
+- A party that forges its source can aim 25 audio packets at a third party, not only probes.
+- A dial that is cancelled at once can ring for one round trip.
 
 ## Worse than 0.2
 
-- A takeover waits up to 15.9 s if witnesses have signed for that user, or before a restart for one of its bucket.
-- Clients with round trips above 0.6 s update their hints more often: `cases/distant-calls` has a `directory_amplification` of 2.8 to 3.1, [not 1.2](ring-latency.md#distant-calls).
-- Ring permits last 3 s, not 2 s, and more calls have late audio when a supernode dies during the ring: [the costs](call-datagrams.md).
-- A `--relay-only` caller fails at round trips above about 740 ms, and costs supernodes 21 datagrams instead of 14. A link handshake verifies two signatures.
-- `sharp-storm` on its own seed had an `audio_gap_p99` of 1.1 s, against a bound of 1 s. Seeds 3 and 4 passed. Not traced.
+- A takeover waits up to 15.9 s if witnesses have signed for that user, and 3.1 s during a ring. In `flash-storm`, 39 to 56% of them wait over 5 s.
+- A `--relay-only` caller fails above round trips of about 740 ms. A link handshake verifies two signatures.
+- Directory amplification is about 2 in `real-morning`, 3 where every client is distant, and was 5.6 through an outage with 300,000 clients.
+- A supernode's control traffic in `total-pool-loss` is 380 to 418 kbit/s instead of 282 to 300. Not traced.
+- With supernodes that die at six times a storm's rate, 18 of 17,800 calls have late audio instead of 4. Not traced.
 - Not measured again: with every uplink at 256 kbit/s, presence violations rose from 2,700 to 7,000. `thin-pool-presence` with seed 2 failed 1.08% of calls instead of none.
   `relay-capacity` failed 24 to 38% of calls with `--media-sample 0.1`.
 - Two disputed stores now both stop serving.
 
 ## Changed checks
 
-A model reviewed the tests that changed up to 800b66e, and found eight that were looser. These are strict again, or replaced: the permit of zero latency, the loss of a dominant supernode,
+[A review](review-of-changed-checks.md) covers the changes after d3a7b77e.
+
+Another model reviewed those up to 800b66e, and found eight that were looser. These are strict again, or replaced: the permit of zero latency, the loss of a dominant supernode,
 writes during a resize of one replica, the relay's smaller uplink, the owner's cut in the salt test, and both deleted expected failures. Two remain: `test_takeover[cloned_state]` accepted two end
 reasons, and one new test waited 1,001 ms instead of 1. Neither was looked at again.
 
-I read the removed assertions of the later changes, and the checker's, up to f205a658:
+I read the removed assertions of the later changes, and the checker's, up to f205a658. Nobody has read those from there to d3a7b77e.
 
 - `call_failure_rate` leaves out a stranger's call to an invisible user, which [must now fail](bug-M13.md). `time_to_callable` does not probe such users.
 - The harness's callee sends audio from `answer` on, as the product's voice does. Its effect on the metrics was not measured.
@@ -62,14 +102,7 @@ I read the removed assertions of the later changes, and the checker's, up to f20
 - The test with two relay-only ends allows gaps of 250 ms; the earlier one, with one such end in effect, 200.
 - The weakened variant `LASTING_PLACEHOLDER` no longer failed once counts start at three, and got a new assertion. `RAISE_ON_A_MAJORITY` fails another assertion than before. Nobody else has checked these two.
 
-Many new tests were not seen to fail without their change, and several models were written with the code.
+Many new tests were not seen to fail without their change, and several models were written with the code or after it.
 
-## Runs
-
-- The reproduction scripts of earlier finds last ran at 5f20a9b: 135 of 140 held. The other five stop at the refusal to resize from or to one replica in place; [their replacements](signed-history.md) are tests.
-  Those that speak the wire protocol need the new ticket.
-- On real processes at 800b66e, `pool-loss` passed with seed 22: 0 of 1,645 calls failed, and orphans took 3.5 s at p99. `sharp-storm` was cut off by a timeout of 325 s.
-- **Not run on this code:** `real-morning`, `sharp-storm` and `pool-loss` on real processes; most existing scenarios in simulation; any benchmark; `tools/check_installation.sh`.
-  The figures in the README and the manual are those of earlier versions.
-- `TelemetryTest.LateRingIsAFailure` failed with one other random stream. Not traced.
-- These new real-process tests were looped fewer than ten times: `test_even_counts` (7), `test_rosters` (4), `test_restored_session`, `test_region_split`, `test_messages`, and the testers' additions.
+These real-process tests were looped fewer than ten times: `test_sip_gateway` (6), `test_even_counts` (7), `test_rosters` (4), `test_restored_session`, `test_region_split`, `test_messages`, two rewritten tests of damaged files, and the
+earlier testers' additions. `TelemetryTest.LateRingIsAFailure` once failed with another random stream, which is not traced.

@@ -83,7 +83,7 @@ Of the 800 failures, at least 229 had an end that was not signed in. No write wa
 |---|---|
 | 869 late replies to `call` | Each came within a second of lag on its machine |
 | 2,185 late sign-in outcomes; 2 dropped calls; 2 replaced devices that learned of it after 5.2 and 5.3 s | Not attributed. The last four fall into the directory's return |
-| 23 of presence, by up to 338 s | **The product's.** In the 20 examples, a device had its session but not yet its lists when the directory failed. It then neither rang nor showed presence |
+| 23 of presence, by up to 338 s | **The product's.** In the 20 examples, a device had its session but not yet its lists when the directory failed. It then neither rang nor showed presence. [It now rings](bug-session-without-lists.md) |
 
 Clients that restarted in the outage also repeated their hint update every 15 to 25 s, so `directory_amplification` was 5.6.
 
@@ -112,7 +112,7 @@ The same machines, seed 5302, `--warm-up 340s`, with the cold standbys and the f
 | Requests to re-attach, each second | | 6,840 | 5,998 | 5,995 |
 
 Two loops kept it there. Candidates went on promoting while the supernodes were nearly empty, and each supernode adds presence traffic. And the kernel gives a process with one peer the weight of one with 700, so the eligible peers took 24% of the cores and all other
-clients 5%, less than before the storm. The second is the harness's, and real clients share no CPU. But the first may be the product's, wherever many clients are slow at once.
+clients 5%, less than before the storm. The second is the harness's, and real clients share no CPU. The first is the product's, and [was reproduced in simulation](bug-timeouts-promote-every-candidate.md).
 
 ## What stands in the way
 
