@@ -71,6 +71,8 @@ struct ClientOptions {
   /// "http://[user:password@]host[:port]". All traffic then goes through this proxy's CONNECT
   /// method, and none over UDP. The client is no supernode, and SupernodeMode::always is refused.
   std::string proxy_url;
+  /// "host:port", at which /metrics is served for Prometheus, without authentication.
+  std::string metrics_address;
 };
 
 /// Every function is thread-safe. Those that return a Reply block, for at most 5 s, and report

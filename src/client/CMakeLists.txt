@@ -1,4 +1,5 @@
-cedarline_add_library(cedarline_client cedarline_audio cedarline_config cedarline_peer)
+cedarline_add_library(cedarline_client cedarline_audio cedarline_config cedarline_monitoring
+                      cedarline_peer)
 set_source_files_properties(c_interface.cpp PROPERTIES COMPILE_DEFINITIONS
                                                        CEDARLINE_VERSION="${PROJECT_VERSION}")
 

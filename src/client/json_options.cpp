@@ -77,6 +77,7 @@ ClientOptions parse_json_options(std::string_view text) {
   reader.read_option("state_directory", options.state_directory);
   reader.read_option("listen_address", options.listen_address);
   reader.read_option("advertised_address", options.advertised_address);
+  reader.read_option("metrics_address", options.metrics_address);
   reader.read_option("proxy_url", options.proxy_url);
   reader.read_option("application_version", options.application_version);
   reader.read_option("allows_direct_media", options.allows_direct_media);

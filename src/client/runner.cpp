@@ -145,11 +145,38 @@ Client::Runner::Runner(ClientOptions options)
 }
 
 void Client::Runner::start_threads() {
+  if (!options_.metrics_address.empty()) {
+    start_metrics_server();
+  }
   network_thread_.emplace(network_loop_, [this] {
     peer_.start(runtime::read_boot_clock());
     driver_.update_timer();
   });
   handler_thread_.emplace(handler_loop_);
+}
+
+void Client::Runner::start_metrics_server() {
+  const Result<Address> address = config::resolve_address(options_.metrics_address);
+  if (!address || address->port == 0) {
+    throw InputError("the metrics address is invalid: " +
+                     (address ? "its port is 0" : address.error().message));
+  }
+  metrics_server_.emplace("metrics address", *address,
+                          monitoring::HttpServer::HandlersByPath{
+                              {"/metrics", std::bind_front(&Runner::build_metrics_page, this)}});
+}
+
+monitoring::Page Client::Runner::build_metrics_page() {
+  const auto promise = std::make_shared<std::promise<client::MetricsSnapshot>>();
+  std::future<client::MetricsSnapshot> snapshot = promise->get_future();
+  network_loop_.post([this, promise] {
+    promise->set_value({get_status(), peer_.read_service_metrics(runtime::read_boot_clock()),
+                        activity_counts_, transport_->get_counters(), options_.supernode.capacity});
+  });
+  if (snapshot.wait_for(reply_deadline) != std::future_status::ready) {
+    return {"the network thread does not respond\n", "text/plain", 503};
+  }
+  return {client::format_metrics(snapshot.get())};
 }
 
 void Client::Runner::shut_down() {
@@ -162,6 +189,7 @@ void Client::Runner::shut_down() {
     advance_shutdown(runtime::read_boot_clock());
   });
   stop_future.wait();
+  metrics_server_.reset();
   // The network thread outlives the handlers, which may be waiting for its refusals.
   handler_thread_.reset();
   network_thread_.reset();
@@ -376,6 +404,8 @@ void Client::Runner::handle_trace(const overlay::Trace& trace) {
   recorder_.handle_trace(runtime::read_boot_clock(), trace);
   if (const auto* path = std::get_if<overlay::MediaPathChanged>(&trace)) {
     media_path_ = *path;
+  } else if (const auto* activity = std::get_if<overlay::Activity>(&trace)) {
+    ++activity_counts_.at(to_underlying(*activity));
   } else if (const auto* answer = std::get_if<overlay::CallAnswered>(&trace)) {
     start_audio(answer->call_id);
   } else if (const auto* refusal = std::get_if<overlay::ServiceRefused>(&trace)) {

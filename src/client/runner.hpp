@@ -7,8 +7,10 @@
 #include "audio/voice_engine.hpp"
 #include "cedarline/client.hpp"
 #include "client/call_recorder.hpp"
+#include "client/metrics_page.hpp"
 #include "client/network_watcher.hpp"
 #include "crypto/secure_random.hpp"
+#include "monitoring/http_server.hpp"
 #include "peer/peer.hpp"
 #include "runtime/async_state_store.hpp"
 #include "runtime/loop_thread.hpp"
@@ -56,6 +58,9 @@ class [[gnu::visibility("hidden")]] Client::Runner final : private overlay::Obse
   }
 
   Status get_status() const;
+  void start_metrics_server();
+  /// Runs on the server's thread.
+  monitoring::Page build_metrics_page();
   /// Lets `recorder_` see the reply, if it concerns the call reports.
   ReplyCallback record_reply(const Command& command, TimePoint submission_time,
                              ReplyCallback callback);
@@ -88,6 +93,7 @@ class [[gnu::visibility("hidden")]] Client::Runner final : private overlay::Obse
   overlay::MediaPathChanged media_path_;
   std::uint64_t sent_audio_frame_count_ = 0;
   std::uint64_t received_audio_frame_count_ = 0;
+  client::ActivityCounts activity_counts_{};
   bool is_dropping_events_ = false;
 
   std::atomic<bool> is_refusing_commands_ = false;
@@ -100,6 +106,7 @@ class [[gnu::visibility("hidden")]] Client::Runner final : private overlay::Obse
   std::unique_ptr<audio::Voice> voice_;
   std::optional<runtime::LoopThread> network_thread_;
   std::optional<runtime::LoopThread> handler_thread_;
+  std::optional<monitoring::HttpServer> metrics_server_;
 };
 
 }  // namespace cedarline

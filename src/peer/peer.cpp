@@ -349,6 +349,11 @@ Status Peer::get_status() const {
   return status;
 }
 
+overlay::ServiceMetrics Peer::read_service_metrics(TimePoint now) {
+  return components_->supernode ? components_->supernode->read_metrics(now)
+                                : overlay::ServiceMetrics{};
+}
+
 const overlay::NetworkConfig& Peer::get_network() const { return components_->config.network; }
 
 void Peer::set_replica_ip(std::size_t replica_index, std::uint32_t ip) {

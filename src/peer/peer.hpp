@@ -33,6 +33,7 @@ class Peer final : public Node {
   bool is_ready_to_exit() const;
 
   Status get_status() const;
+  overlay::ServiceMetrics read_service_metrics(TimePoint now);
 
   const overlay::NetworkConfig& get_network() const;
   /// For a replica that has a host name. Call handle_route_change afterwards.

@@ -86,6 +86,8 @@ void add_peer_command(CLI::App& app) {
                      "host:port [every interface, on the previous or a free port]");
   command.add_option("--advertise", options.advertised_address,
                      "host:port at which clients reach this supernode [as the replicas see it]");
+  command.add_option("--metrics", options.metrics_address,
+                     "host:port at which to serve /metrics for Prometheus");
   command
       .add_option("--proxy", options.proxy_url,
                   "http://[user:password@]host[:port] of an HTTP CONNECT proxy for all traffic")

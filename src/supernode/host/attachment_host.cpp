@@ -159,6 +159,8 @@ void AttachmentHost::handle_attach(TimePoint now, const link::Message& message,
   }
   const bool was_primary = previous != nullptr && previous->client.is_primary;
   const auto entry = admit_client(now, message, request);
+  context_.observer.handle_trace(entry ? overlay::Activity::attach_accepted
+                                       : overlay::Activity::attach_refused);
   if (!entry || (!was_primary && !has_primary_slot())) {
     waiting_meter_.add_request(*message.request, request);
   }

@@ -271,6 +271,7 @@ void Relay::reserve_provisionally(TimePoint now, const link::Message& message,
       can_admit(call::Reservation::FIRST_PATH) &&
       find_reservation(call::derive_token(secret, Side::owner)) == nullptr) {
     add_reservation(now, message, call::derive_token(secret, Side::owner), true).secret = secret;
+    context_.observer.handle_trace(overlay::Activity::reservation_granted);
   }
 }
 

@@ -22,6 +22,7 @@ class WitnessHost {
   void handle_tick(TimePoint now, bool is_reachable, const Address& address);
   void handle_sample(TimePoint now, const overlay::PoolSample& sample);
 
+  bool is_witness() { return witness_.is_member(); }
   /// Returns the key for a role report, unless this peer cannot be a witness.
   const std::optional<crypto::PublicKey>& get_offered_key() const { return offered_key_; }
 
