@@ -91,5 +91,28 @@ TEST_F(MachineFreezes, OverHalfAPercentOfAllMachineTimeMakesTheRunInvalid) {
   EXPECT_THAT(build_report()["invalid_reasons"].dump(), HasSubstr("frozen for 0.52%"));
 }
 
+// journal/review-of-changed-checks.md
+TEST_F(MachineFreezes, ExpectedFailureShortFreezeExcusesNoDropAMinuteLater) {
+  add_connected_call(5s);
+  add_record(10s, no_device, record::MachineFrozen{0, 250});
+  add_record(70s, 0, record::AudioSummary{call, 100, 60});
+  add_record(70s, 0, record::CallEnded{call, CallEndReason::connection_lost});
+  const auto report = build_report();
+  EXPECT_EQ(report["metrics"]["dropped_calls"],
+            report["ignoring_freezes"]["metrics"]["dropped_calls"]);
+}
+
+// journal/review-of-changed-checks.md
+TEST_F(MachineFreezes, ExpectedFailureShortFreezeDoesNotRestartTheRecoveryTime) {
+  add_restart(10s, 0);
+  for (Duration time = 11s; time < 50s; time += 100ms) {
+    add_record(time, 0, record::AttemptStarted{overlay::AttemptKind::resume});
+  }
+  add_record(55s, no_device, record::MachineFrozen{0, 250});
+  const auto report = build_report();
+  EXPECT_NEAR(report["metrics"]["recovery_time"].get<double>(),
+              report["ignoring_freezes"]["metrics"]["recovery_time"].get<double>(), 1);
+}
+
 }  // namespace
 }  // namespace cedarline::harness
