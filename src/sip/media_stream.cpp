@@ -2,6 +2,8 @@
 
 #include <sched.h>
 
+#include <random>
+
 #include "crypto/secure_random.hpp"
 #include "runtime/sockets.hpp"
 
@@ -138,8 +140,11 @@ void MediaStream::send_packet() {
   next_header_.timestamp += audio::count_frame_samples(get_clock_rate(settings_->codec));
 }
 
+// The first port is random, because phones may still send to those of a process that was killed.
 MediaPool::MediaPool(const GatewayConfig& config)
-    : config_(config), workers_(std::min<std::size_t>(count_usable_cores(), config.calls_max)) {}
+    : config_(config),
+      workers_(std::min<std::size_t>(count_usable_cores(), config.calls_max)),
+      next_port_(std::random_device()()) {}
 
 std::shared_ptr<MediaStream> MediaPool::open_stream(MediaStream::FrameSender send_frame) {
   runtime::Descriptor socket = bind_next_port();
