@@ -103,6 +103,7 @@ std::uint32_t HistoryLedger::choose_number(std::uint32_t previous_version,
 
 void HistoryLedger::write_file() const {
   std::vector<std::string> directories;
+  directories.reserve(staged_runtime_directories_.size());
   for (const std::filesystem::path& directory : staged_runtime_directories_) {
     directories.push_back(config::quote_string(directory.string()));
   }
