@@ -7,16 +7,16 @@ shared 32 cores with seven other workloads, at a load of 50 to 290, so real-time
 
 | Mechanism | State |
 |---|---|
-| [Witnesses](witness-protocol.md), [rosters](roster-records.md), [certificates](certificates.md) | Built, and [improved](outage-storms.md). No rival design was built. `shared-patch` and `flash-storm` have not run on real processes, and no scenario but `slow-replica-links` and `pool-loss-without-quorum` on three fresh seeds. That all clients resume within 10 minutes of the return is not shown. The median takeover was not compared with one without witnesses. A refusal by 13 signatures has no model |
-| [Even counts](even-counts.md) | The schedules, procedures and disk sweeps pass at 3 to 6 replicas, and the audit on its own seed and 7 of 8 fresh ones. That was before the last changes. The three directories have 9,631 lines |
-| [Debian 13](debian-13.md) | It builds. `make test` was stopped there at 46% of the end-to-end tests, with three failures: two are fixed, and a silent peer in `test_upgrade` is not traced. The script has never run to its end |
-| [Administration](administration.md) | Built, without a model, a broken build or a fuzz target. A running session outlives a raised minimum version. `restore` can revive a used token |
+| [Witnesses](decisions/witness-protocol.md), [rosters](decisions/roster-records.md), [certificates](decisions/certificates.md) | Built, and [improved](results/outage-storms.md). No rival design was built. `shared-patch` and `flash-storm` have not run on real processes, and no scenario but `slow-replica-links` and `pool-loss-without-quorum` on three fresh seeds. That all clients resume within 10 minutes of the return is not shown. The median takeover was not compared with one without witnesses. A refusal by 13 signatures has no model |
+| [Even counts](decisions/even-counts.md) | The schedules, procedures and disk sweeps pass at 3 to 6 replicas, and the audit on its own seed and 7 of 8 fresh ones. That was before the last changes. The three directories have 9,631 lines |
+| [Debian 13](results/debian-13.md) | It builds. `make test` was stopped there at 46% of the end-to-end tests, with three failures: two are fixed, and a silent peer in `test_upgrade` is not traced. The script has never run to its end |
+| [Administration](decisions/administration.md) | Built, without a model, a broken build or a fuzz target. A running session outlives a raised minimum version. `restore` can revive a used token |
 | Missed calls, contact requests | Built. Their cost on the thread that applies the log is not measured, and the harness does not use the call policy |
-| [SIP gateway](sip-gateway.md), PCM frames, C interface, proxy | Built. Hold is not forwarded. No real sound device or systemd was tried. The idle client takes 12.0 to 12.2 MB, against 12 |
-| [Certified stores](certified-stores.md) | A wrongly applied entry is still found only by a comparison. The seeded schedules do not run its rules |
-| [Supernode standing](supernode-standing.md) | The security rows are only narrowed. The eviction rule has no model |
-| [Low rate](low-rate.md) | Slow ends can still drop a call after a pool loss: `split-group-presence` did with seed 2 |
-| [Full size](time-at-full-size.md) | Two invalid runs, before most of the speed work. The next needs four cores on each client machine. Nothing was done for 30M |
+| [SIP gateway](decisions/sip-gateway.md), PCM frames, C interface, proxy | Built. Hold is not forwarded. No real sound device or systemd was tried. The idle client takes 12.0 to 12.2 MB, against 12 |
+| [Certified stores](decisions/certified-stores.md) | A wrongly applied entry is still found only by a comparison. The seeded schedules do not run its rules |
+| [Supernode standing](decisions/supernode-standing.md) | The security rows are only narrowed. The eviction rule has no model |
+| [Low rate](decisions/low-rate.md) | Slow ends can still drop a call after a pool loss: `split-group-presence` did with seed 2 |
+| [Full size](results/time-at-full-size.md) | Two invalid runs, before most of the speed work. The next needs four cores on each client machine. Nothing was done for 30M |
 
 The `migration` module lacks disks without a network id, old log entries, key files, contact tables and uptime histories. The README and the manual are not yet restructured, and the journal has no index.
 
@@ -24,20 +24,20 @@ The `migration` module lacks disks without a network id, old log entries, key fi
 
 | Figure | 0.2 | Now (worst) | Target | Entry |
 |---|---|---|---|---|
-| `total-pool-loss`: failed calls; orphans | 2.6-2.9%; 11.1 s | **0.42-0.56%**; 3.9 s | 0.5%; 4 s | [Cold standby](cold-standby.md) |
+| `total-pool-loss`: failed calls; orphans | 2.6-2.9%; 11.1 s | **0.42-0.56%**; 3.9 s | 0.5%; 4 s | [Cold standby](decisions/cold-standby.md) |
 | `broken-release`, one seed | 1.8% | 0.03% | 0.2% | |
-| `distant-calls`, unforced failures | 200-245 | **39-52** | 20 | [Ring latency](ring-latency.md) |
+| `distant-calls`, unforced failures | 200-245 | **39-52** | 20 | [Ring latency](decisions/ring-latency.md) |
 | Ring: median on good links; p99 on consumer links | 0.43; 2.1-2.3 s | 0.29; **1.44-1.67 s** | 0.30; 1.5 s | |
-| Goodput at 1.5 and 10 times the capacity | 74-78; 68-72% | **76-85; 86-90%** | 90% | [Goodput](goodput.md) |
-| Against Kamailio: resume; password | 1.9; 5.1 | **2.2 (1.5); 5.9 (4.3)** | 3; 8 | [Directory CPU](directory-cpu.md) |
+| Goodput at 1.5 and 10 times the capacity | 74-78; 68-72% | **76-85; 86-90%** | 90% | [Goodput](decisions/goodput.md) |
+| Against Kamailio: resume; password | 1.9; 5.1 | **2.2 (1.5); 5.9 (4.3)** | 3; 8 | [Directory CPU](decisions/directory-cpu.md) |
 | Against Kamailio: direct; relayed call | 1.5; 0.6 | **1.5 (0.8); 1.1 (0.75)** | 2.5; 1.2 | |
 | Relay against coturn | 2.4 | **1.8 (1.5)** | 2.4 | |
 | First call, p99 | 1,160 ms | 143-168 ms | 200 ms | |
-| Datagrams of a stranger's 10 s ring: direct; relayed | 81; 226 | **27; 73** in virtual time, and **27**; 54 in the benchmark | 25; 60 | [Datagrams](call-datagrams.md) |
-| A start: CPU; handshakes | 12.3 ms; 12 | **About 13.4 ms**, estimated; **7** | 4 ms; 4 | [Start cost](start-cost.md) |
+| Datagrams of a stranger's 10 s ring: direct; relayed | 81; 226 | **27; 73** in virtual time, and **27**; 54 in the benchmark | 25; 60 | [Datagrams](decisions/call-datagrams.md) |
+| A start: CPU; handshakes | 12.3 ms; 12 | **About 13.4 ms**, estimated; **7** | 4 ms; 4 | [Start cost](decisions/start-cost.md) |
 
 The benchmark's host was noisy, which favours these ratios, and the ratios of 0.2 in this table are from a quiet one. In absolute CPU time, direct calls and resumes are slower than in 0.2. The directory's share of a direct call has had no
-attempt. The [collapse](queue-collapse.md) is narrowed, not removed.
+attempt. The [collapse](decisions/queue-collapse.md) is narrowed, not removed.
 
 ## Scenarios
 
@@ -46,15 +46,15 @@ Simulated, one seed each unless an entry above says otherwise.
 - `real-morning` misses its time to callable (3.03 to 3.23 s, against 3) and its directory amplification (2.0 to 2.15, against 1.5).
 - `pool-loss` with seed 101 misses `audio_gap_p99` with 2.05 s. Not traced.
 - `sharp-storm`, `redial-morning`, `cascade` and `cold-start` (10,000 clients) and `flaky-pool` (5,000) met their targets for failed calls. `retry-flood` kept its amplification at a fifth of its size.
-- **Not run on this code:** any storm on real processes but the tests' small ones; the reproduction scripts of earlier finds, which last ran at 5f20a9b (135 of 140 held; [the other five are replaced](signed-history.md)); `tools/check_installation.sh`.
+- **Not run on this code:** any storm on real processes but the tests' small ones; the reproduction scripts of earlier finds, which last ran at 5f20a9b (135 of 140 held; [the other five are replaced](decisions/signed-history.md)); `tools/check_installation.sh`.
 
 ## Outside tests
 
 | Topic | Minutes | Result | Not tried |
 |---|---|---|---|
 | Directory, 3 to 6 replicas, stores, histories | 31 | No lost write in 55 runs with 34,000 writes | Real power loss, EIO, witnesses during `restore` |
-| Witnesses | 33 | No stale ring. [Five finds](bug-outage-finds.md), since fixed or narrowed | Delay, loss, lease expiry, splits |
-| Accounts, invisible users | 28 | Eight finds fixed, two of them leaks. [One open](bug-revocation-leftovers.md) | Partitions, `restore`, the library, size limits |
+| Witnesses | 33 | No stale ring. [Five finds](bugs/outage-finds.md), since fixed or narrowed | Delay, loss, lease expiry, splits |
+| Accounts, invisible users | 28 | Eight finds fixed, two of them leaks. [One open](bugs/revocation-leftovers.md) | Partitions, `restore`, the library, size limits |
 | Sessions | 26 | Three finds fixed, two narrowed; all concern password changes or copied state | Power loss, partitions, a program written for 0.2 |
 
 The entries `outside-test-*.md` have the later ones. No tester has tried the erasure of witnesses, the removal of a hung leader, the supervisor's TLS server, the repair of a replica's files, the store's migration, slow disks, paced sign-ins,
@@ -66,10 +66,10 @@ Challenges are dropped while a replica lacks an exact log clock. That wait was o
 
 ## Guarantees that are weaker than in 0.2
 
-- [Lost witnesses block password sign-ins](bug-lost-witnesses-block-sign-ins.md) for up to a lease. Version 0.2 kept `storm_recovery` there.
-- A callee that is paused with its clock rings for the rest of its permit: 3 s instead of 2, or 15 s from witnesses. If the caller's machine is paused with it, [it can also answer](answer-permits.md).
+- [Lost witnesses block password sign-ins](bugs/lost-witnesses-block-sign-ins.md) for up to a lease. Version 0.2 kept `storm_recovery` there.
+- A callee that is paused with its clock rings for the rest of its permit: 3 s instead of 2, or 15 s from witnesses. If the caller's machine is paused with it, [it can also answer](decisions/answer-permits.md).
 - A resume no longer excludes a clone of a whole machine at once, and after a storm the witnesses may hear of it only 42 minutes later. After a password change during a call, a modified copy can dial until that call ends.
-- A device whose state directory is rolled back during an outage [can ring for callers whom it should refuse](outside-test-rings.md).
+- A device whose state directory is rolled back during an outage [can ring for callers whom it should refuse](results/outside-test-rings.md).
 - A party that forges its source can aim 25 audio packets at a third party, not only probes.
 - A dial that is cancelled at once can ring for one round trip.
 
@@ -86,7 +86,7 @@ Challenges are dropped while a replica lacks an exact log clock. That wait was o
 
 ## Changed checks
 
-[A review](review-of-changed-checks.md) covers the changes after d3a7b77e.
+[A review](results/review-of-changed-checks.md) covers the changes after d3a7b77e.
 
 Another model reviewed those up to 800b66e, and found eight that were looser. These are strict again, or replaced: the permit of zero latency, the loss of a dominant supernode,
 writes during a resize of one replica, the relay's smaller uplink, the owner's cut in the salt test, and both deleted expected failures. Two remain: `test_takeover[cloned_state]` accepted two end
@@ -94,7 +94,7 @@ reasons, and one new test waited 1,001 ms instead of 1. Neither was looked at ag
 
 I read the removed assertions of the later changes, and the checker's, up to f205a658. Nobody has read those from there to d3a7b77e.
 
-- `call_failure_rate` leaves out a stranger's call to an invisible user, which [must now fail](bug-M13.md). `time_to_callable` does not probe such users.
+- `call_failure_rate` leaves out a stranger's call to an invisible user, which [must now fail](bugs/M13.md). `time_to_callable` does not probe such users.
 - The harness's callee sends audio from `answer` on, as the product's voice does. Its effect on the metrics was not measured.
 - `FailsInTimeWithoutTheDirectory` became three tests, because that answer now succeeds. The broken build `no_retry` became `late_retry`.
 - The audit judges a ring before the grant by the inherited login. A tester found that `callee_rang` then excused a killed callee without a grant, even a replaced one. It now excuses only a current one; that change has no test.

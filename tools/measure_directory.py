@@ -2,7 +2,7 @@
 """Imports accounts into local replicas, and measures them under `cedarline load`.
 
 Arguments that are not listed here go to `cedarline load`. docs/directory-load.md describes
-the output, and journal/results-0.1.md has examples.
+the output, and journal/results/results-0.1.md has examples.
 """
 
 import argparse

@@ -1,5 +1,5 @@
 /*
- * journal/witness-model.md, rules C. resumes.pml has the condition of a replacement as it is coded.
+ * journal/decisions/witness-model.md, rules C. resumes.pml has the condition of a replacement as it is coded.
  *
  * One user's row in the log, and two devices. Device 0 holds the certificate of epoch 1; device 1
  * is empty, or holds a copy of that state. A request that has been sent may commit at any later

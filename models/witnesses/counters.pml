@@ -1,5 +1,5 @@
 /*
- * See journal/witness-model.md, rules V.
+ * See journal/decisions/witness-model.md, rules V.
  *
  * Two processes share the certificate of a cloned device, and a later login replaces both. Each
  * witness keeps the highest ticket that it has seen, and answers a lower one with it, as a veto.

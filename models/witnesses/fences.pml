@@ -1,5 +1,5 @@
 /*
- * See journal/witness-model.md, rules P and F.
+ * See journal/decisions/witness-model.md, rules P and F.
  *
  * One roster of N witnesses, one takeover, and permits that name the replaced login as caller or
  * callee. Any step may be delayed forever, which covers partitions and a stopped directory. Every

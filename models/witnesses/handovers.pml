@@ -1,5 +1,5 @@
 /*
- * See journal/witness-model.md, rules D.
+ * See journal/decisions/witness-model.md, rules D.
  *
  * How a new history proves that no roster of an earlier one can sign, without the wait of
  * restores.pml. One hash range; a roster is one unit. What W members have stored, any W

@@ -1,5 +1,5 @@
 /*
- * See journal/witness-model.md, rules L.
+ * See journal/decisions/witness-model.md, rules L.
  *
  * A roster that no fence reaches, so the callee always has R signatures, and only the vouchers
  * and the lease protect a takeover. There are three vouchers: a liar, witness 0, whose clock may

@@ -1,5 +1,5 @@
 /*
- * How a new history learns of rosters: journal/roster-records.md. handovers.pml assumes that it
+ * How a new history learns of rosters: journal/decisions/roster-records.md. handovers.pml assumes that it
  * knows the predecessors of each roster, and that it always waits. Here it knows only its restored
  * store and one replica's record, each a copy of the live rosters at any earlier time. If neither
  * has ever had a roster, it does not wait. One hash range; a roster is one unit.

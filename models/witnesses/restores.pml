@@ -1,5 +1,5 @@
 /*
- * See journal/witness-model.md, rules H.
+ * See journal/decisions/witness-model.md, rules H.
  *
  * One user through `restore` or `recover`, which both return to an earlier state of the log and
  * raise the history number. A roster is one unit here, as the other models justify. The callee is

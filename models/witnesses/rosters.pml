@@ -1,5 +1,5 @@
 /*
- * See journal/witness-model.md, rules T and R.
+ * See journal/decisions/witness-model.md, rules T and R.
  *
  * A parent roster of witnesses 0 to N - 1, and a successor of 1 to N. In a split, witness 0 moves
  * to the sibling, whose range lacks the user. The log has the user's floor and the successor, in

@@ -16,7 +16,8 @@ Encoder::Encoder(int rate)
     : state_(opus_encoder_create(rate, 1, OPUS_APPLICATION_VOIP, nullptr), opus_encoder_destroy) {
   CEDARLINE_CHECK(state_ != nullptr);
   opus_encoder_ctl(state_.get(), OPUS_SET_BITRATE(encoded_bits_per_second));
-  // In-band FEC stays off: at this constant rate it distorts lossless calls (journal/voice.md).
+  // In-band FEC stays off: at this constant rate it distorts lossless calls
+  // (journal/decisions/voice.md).
   opus_encoder_ctl(state_.get(), OPUS_SET_VBR(0));
 }
 

@@ -22,7 +22,8 @@ class Encoder {
  public:
   /// `rate` is one of codec_sample_rates, and each frame lasts audio_frame_interval at that rate.
   explicit Encoder(int rate = sample_rate);
-  /// For a process with many calls: a fifth of the CPU time or less (journal/sip-gateway.md).
+  /// For a process with many calls: a fifth of the CPU time or less
+  /// (journal/decisions/sip-gateway.md).
   void reduce_complexity();
   /// Lowers the bit rate to frames of `size` bytes, or restores it.
   void set_frame_size_max(std::size_t size);

@@ -12,8 +12,8 @@ class AudioProcessing;
 
 namespace cedarline::audio {
 
-/// Removes the loudspeaker's signal from the microphone's (journal/echo-cancellation.md). Frames
-/// last audio_frame_interval.
+/// Removes the loudspeaker's signal from the microphone's (journal/decisions/echo-cancellation.md).
+/// Frames last audio_frame_interval.
 class EchoCanceller {
  public:
   static constexpr Duration delay_max = 500ms;

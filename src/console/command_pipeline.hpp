@@ -8,7 +8,8 @@
 namespace cedarline::console {
 
 /// Overlaps consecutive changes of the contact and block lists, which the client then sends to the
-/// directory in batches, and prints their text replies in order (journal/command-timing.md).
+/// directory in batches, and prints their text replies in order
+/// (journal/results/command-timing.md).
 class CommandPipeline {
  public:
   explicit CommandPipeline(Client& client) : client_(client) {}

@@ -11,7 +11,7 @@ namespace cedarline::link {
 
 /// Describes the datagrams that wait in the UDP socket of a peer that is short of CPU time. Without
 /// it, that wait causes retransmissions in both directions, which lengthen it
-/// (journal/queue-collapse.md).
+/// (journal/decisions/queue-collapse.md).
 class SocketBacklog {
  public:
   /// No retransmission timeout is shorter, so a shorter wait is no backlog.

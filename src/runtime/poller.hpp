@@ -13,7 +13,7 @@ namespace cedarline::runtime {
 class DescriptorWatcher;
 
 /// The epoll set of an EventLoop. It is level-triggered, so waiting again for the same event takes
-/// no system call, where Asio makes one for each wait (journal/runtime.md).
+/// no system call, where Asio makes one for each wait (journal/decisions/runtime.md).
 class Poller {
  public:
   /// Throws std::system_error, as does set_events.

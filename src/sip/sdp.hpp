@@ -1,5 +1,5 @@
 // Offers and answers (RFC 3264) for one RTP audio stream. Sofia's own SDP parser is not used,
-// because it never returns from some malformed m= lines (journal/sip-gateway.md).
+// because it never returns from some malformed m= lines (journal/decisions/sip-gateway.md).
 #pragma once
 
 #include <optional>

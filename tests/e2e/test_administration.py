@@ -127,7 +127,7 @@ def test_sign_out_voids_a_token_of_a_service_whose_clock_is_ahead(
     assert peer.try_command("sign_in", user="kay", token=token).get("error") == "invalid_token"
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-revocation-leftovers.md")
+@pytest.mark.xfail(strict=True, reason="journal/bugs/revocation-leftovers.md")
 def test_operators_deletion_erases_the_devices_lists(network: Network, admin: Admin) -> None:
     peer = start_user(network, "lea")
     create_account(peer, "max")
@@ -138,7 +138,7 @@ def test_operators_deletion_erases_the_devices_lists(network: Network, admin: Ad
     assert not (network.directory / "lea/contacts").exists()
 
 
-@pytest.mark.xfail(reason="journal/outside-test-account-features.md", strict=True)
+@pytest.mark.xfail(reason="journal/results/outside-test-account-features.md", strict=True)
 def test_next_account_of_a_name_gets_no_call_report(network: Network, admin: Admin) -> None:
     caller = start_user(network, "report-caller")
     start_user(network, "report-callee")

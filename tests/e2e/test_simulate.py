@@ -144,7 +144,7 @@ def test_restart_of_every_supernode_fails_few_calls(tmp_path: Path) -> None:
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bug-timeouts-promote-every-candidate.md")
+                   reason="journal/bugs/timeouts-promote-every-candidate.md")
 def test_timeouts_everywhere_promote_at_most_half_of_the_candidates(tmp_path: Path) -> None:
     event = ('event=[{at="5s", kind="degrade", fraction=1.0, duration="45s", loss=0.35, '
              'extra_delay=["500ms", "3s"]}]')
@@ -157,7 +157,7 @@ def test_timeouts_everywhere_promote_at_most_half_of_the_candidates(tmp_path: Pa
     assert len(promoted) <= 30
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-K16.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/K16.md")
 def test_storm_on_quarter_megabit_uplinks_fails_few_calls(tmp_path: Path) -> None:
     settings = ("population.online=800", "population.accounts=4000", "supernode.uplink_kbps=256",
                 "duration=80s", "traffic.calls_per_user_hour=10")

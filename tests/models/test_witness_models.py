@@ -1,4 +1,4 @@
-"""Checks the design in journal/witness-model.md, whose models are in models/witnesses/."""
+"""Checks the design in journal/decisions/witness-model.md, whose models are in models/witnesses/."""
 
 from pathlib import Path
 

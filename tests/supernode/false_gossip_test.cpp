@@ -95,7 +95,7 @@ TEST_F(FalseSupernodeTest, ListedAccountGetsItsFalseAddressesIntoAViewOnlyOnce) 
   EXPECT_LT(false_count, gossiper.real_count / 50);
 }
 
-// journal/bug-one-account-fills-pool-view.md
+// journal/bugs/one-account-fills-pool-view.md
 TEST_F(FalseSupernodeTest, ExpectedFailureListedAccountGetsNoFalseAddressIntoAView) {
   const Machine& target = *add_supernodes(60).front();
   Machine& machine = *add_clients(1).front();

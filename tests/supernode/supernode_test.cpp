@@ -229,7 +229,7 @@ TEST_F(ElectionTest, PeersThatStartFarApartTestEachOtherAndGrowASmallPool) {
   }
 }
 
-// journal/bug-small-pool-stays-small.md
+// journal/bugs/small-pool-stays-small.md
 TEST_F(ElectionTest, PeerWithoutPartnersReplacesTheOnlySupernodeWithin10Seconds) {
   Machine& supernode = *add_supernodes(1).front();
   const Machine& peer = *add_stable_peers(1).front();
@@ -346,7 +346,7 @@ TEST_F(SuddenUploadTest, ClientsMoveAndStayCallable) {
   }
 }
 
-// The supernode sees the queue no sooner than its clients do (journal/bug-K19.md).
+// The supernode sees the queue no sooner than its clients do (journal/bugs/K19.md).
 TEST(SuddenUploadPhaseTest, ExpectedFailureSupernodeDrainsBeforeAClientLeaves) {
   struct Upload : SuddenUploadTest {
     using SuddenUploadTest::SuddenUploadTest;

@@ -33,7 +33,7 @@ constexpr Duration backlog_max = 10min;
 /// Bounds the work that replaying an admitted request causes.
 constexpr std::uint32_t uncharged_count_max = 6;
 
-/// CPU time, relative to a resume (journal/directory-admission.md).
+/// CPU time, relative to a resume (journal/decisions/directory-admission.md).
 constexpr double resume_work = 1;
 constexpr double password_work = 6;
 constexpr double list_read_work = 2;
@@ -86,7 +86,7 @@ AdmissionDecision Admission::decide_admission(TimePoint now, const Policy& polic
   // A slot gives priority once.
   const bool has_priority = has_slot && now >= client.admission_expiry;
   // Refusals take the CPU time of grants: half a grant for a resume, and in a flood all of it. The
-  // limit on the socket's queue then bounds the delay instead (journal/goodput.md).
+  // limit on the socket's queue then bounds the delay instead (journal/decisions/goodput.md).
   const bool is_refusal_cheap = !is_resume && !controller_.is_flooded(now);
   const bool is_overloaded =
       (is_refusal_cheap || log_queue_delay > socket_queue.delay.value_or(0s)) &&

@@ -28,7 +28,7 @@ struct QueueSample {
 };
 
 /// Derives a replica's state from the delay and the drops of its sign-in queues
-/// (journal/directory-admission.md). The unit of work is the CPU time of one resume.
+/// (journal/decisions/directory-admission.md). The unit of work is the CPU time of one resume.
 class OverloadController {
  public:
   /// Stands for the capacity of a replica that is not saturated.

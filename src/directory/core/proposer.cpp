@@ -24,9 +24,9 @@ static_assert(batch_size_max + 2 * datagram_size_max <= log_entry_size_max);
 
 /// A batch expires as a whole, so its requests must be of similar age.
 constexpr Duration batch_open_duration_max = 100ms;
-/// An entry costs the tier as much CPU time as 300 resumes (journal/log-cost.md), so entries are
-/// further apart when CPU time is short. busy_request_rate takes about a third of a front end's
-/// time.
+/// An entry costs the tier as much CPU time as 300 resumes (journal/decisions/log-cost.md), so
+/// entries are further apart when CPU time is short. busy_request_rate takes about a third of a
+/// front end's time.
 constexpr double busy_request_rate = 22'000;
 constexpr Duration load_window = 200ms;
 constexpr Duration busy_batch_interval = 30ms;

@@ -26,7 +26,7 @@ constexpr int snapshot_interval_entries = 2000;
 /// A commit of the database costs two syncs, and the WAL already makes its entries durable.
 constexpr auto backend_commit_interval = 500ms;
 /// How late the kernel may end etcd's sleeps. Go's monitor thread asks to wake every 20 us while
-/// the process is busy, which takes a fifth of etcd's CPU time (journal/log-cost.md).
+/// the process is busy, which takes a fifth of etcd's CPU time (journal/decisions/log-cost.md).
 constexpr Duration timer_slack = 2ms;
 static_assert(10 * timer_slack < recovery::election_timeout_min / heartbeats_per_election_timeout);
 /// Each thread adds wake-ups, but with only one, entries wait for Go's garbage collector.

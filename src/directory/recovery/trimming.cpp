@@ -8,7 +8,7 @@ namespace cedarline::directory::recovery {
 namespace {
 
 /// etcd finds a revision by a linear search from the newest, so a catch-up takes quadratic time
-/// (journal/suspected-membership-bugs.md).
+/// (journal/bugs/suspected-membership-bugs.md).
 constexpr std::uint64_t retained_entry_count_max = 200'000;
 
 bool is_within_retention(const ReplicaStatus& own, std::uint64_t retention_size) {

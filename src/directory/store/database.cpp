@@ -173,7 +173,7 @@ std::unique_ptr<rocksdb::Iterator> create_iterator(rocksdb::DB& instance,
   options.snapshot = snapshot;
   options.fill_cache = false;
   // The store has none. RocksDB 7.8.3's code for them drops the error from a table file's first
-  // block, and the scan then omits the rest of that level (journal/store-integrity.md).
+  // block, and the scan then omits the rest of that level (journal/decisions/store-integrity.md).
   options.ignore_range_deletions = true;
   return std::unique_ptr<rocksdb::Iterator>(instance.NewIterator(options, family));
 }

@@ -13,7 +13,8 @@
 namespace cedarline::directory {
 
 /// Concatenates the batches that the replicas propose at one tick, because the log's cost is per
-/// entry (journal/log-cost.md). An entry gets at most one batch of each replica. Thread-safe.
+/// entry (journal/decisions/log-cost.md). An entry gets at most one batch of each replica.
+/// Thread-safe.
 class BatchCombiner {
  public:
   /// `append_entry` must not block.

@@ -12,7 +12,8 @@ inline constexpr const char* worker_command_name = "swarm-worker";
 /// descriptor of the WorkerTable.
 ///
 /// Loading the program's libraries costs more time and memory than a peer does, so it happens once,
-/// here (journal/swarm-cost.md). The launcher has one thread, and neither peer state nor keys.
+/// here (journal/results/swarm-cost.md). The launcher has one thread, and neither peer state nor
+/// keys.
 void run_launcher(const std::filesystem::path& plan_file);
 
 }  // namespace cedarline::harness

@@ -53,14 +53,15 @@ struct ProcessPlan {
   std::uint32_t shard_count = 1;
   /// Off: each eligible peer is its own process, with its state on disk, and is restarted with
   /// SIGKILL. On, it saves a process for each: use it when those do not fit in memory
-  /// (journal/real-process-harness.md).
+  /// (journal/decisions/real-process-harness.md).
   bool packs_eligible_peers = false;
   /// Off: each peer verifies every signature itself, as in production. On, the machine verifies
-  /// each once, and the report says so: use it when the CPU cannot keep up (journal/swarm-cost.md).
+  /// each once, and the report says so: use it when the CPU cannot keep up
+  /// (journal/results/swarm-cost.md).
   bool shares_verifications = false;
   /// With 0, replicas and workers share all cores. Reserve some when the machine is nearly
   /// saturated: the kernel then spreads the shards evenly, and no replica waits for them
-  /// (journal/swarm-cost.md).
+  /// (journal/results/swarm-cost.md).
   std::uint32_t directory_core_count = 0;
 };
 

@@ -1,5 +1,5 @@
 // Waking a process costs more than handling a packet, so a worker's timers fall on ticks, and a
-// busy worker reads its sockets only then (journal/swarm-cost.md).
+// busy worker reads its sockets only then (journal/results/swarm-cost.md).
 #pragma once
 
 #include <algorithm>

@@ -24,8 +24,9 @@ struct WorkloadOptions {
   /// When it is set, each boot gives the peer a clock with a random origin, and a drift of at most
   /// this many parts per million either way.
   std::optional<std::int32_t> clock_drift_ppm;
-  /// On in real-time runs, where it levels the CPU load of the warm-up (journal/swarm-cost.md).
-  /// Off, hosts start at a constant rate, which has the lower peak.
+  /// On in real-time runs, where it levels the CPU load of the warm-up
+  /// (journal/results/swarm-cost.md). Off, hosts start at a constant rate, which has the lower
+  /// peak.
   bool shapes_start_rate = false;
 };
 

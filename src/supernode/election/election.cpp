@@ -12,7 +12,7 @@ constexpr double shortage_uplink_utilization = 0.7;
 // Promotion
 
 /// The pool closes its deficit exponentially with this time constant. It must exceed the age of
-/// gossiped loads, or the pool overshoots (journal/promotion-rate.md).
+/// gossiped loads, or the pool overshoots (journal/decisions/promotion-rate.md).
 constexpr Duration promotion_time_constant = 4s;
 /// Bounds the effect of one supernode's false report.
 constexpr double promotion_probability_max = 0.5;

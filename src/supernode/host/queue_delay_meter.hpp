@@ -33,9 +33,9 @@ class QueueDelayMeter {
   bool should_drop_handshake(TimePoint now) const { return get_delay(now) > handshake_delay_max; }
 
   /// For the datagram of the last sample. Each call in setup repeats its packets on timers, so too
-  /// many of them keep the queue long, and none completes (journal/queue-collapse.md). While a
-  /// queue stands, invites are therefore limited to a share of the datagrams. If calls have not
-  /// caused the queue, they are below that share.
+  /// many of them keep the queue long, and none completes (journal/decisions/queue-collapse.md).
+  /// While a queue stands, invites are therefore limited to a share of the datagrams. If calls have
+  /// not caused the queue, they are below that share.
   bool try_admit_signal(TimePoint now, bool is_invite) {
     if (now < standing_time_ || now >= expiry_) {
       return true;

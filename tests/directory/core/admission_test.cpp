@@ -90,7 +90,7 @@ TEST_F(AdmissionTest, LiveReplicasTakeOverTheCapacityOfDeadOne) {
   EXPECT_NEAR(count_signed_in(), 10 * capacity, capacity);
 }
 
-// journal/suspected-core-bugs.md
+// journal/bugs/suspected-core-bugs.md
 TEST_F(AdmissionTest, ExpectedFailureClientsNearOneReplicaGetTheWholeCapacity) {
   network.filter = [&](Packet& packet) {
     if (cluster.is_replica(packet.source) && packet.source != cluster.replicas[0].host.address) {

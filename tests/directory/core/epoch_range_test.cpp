@@ -1,4 +1,4 @@
-// The epochs of one history have to stay below the number of the next (journal/bug-K8.md).
+// The epochs of one history have to stay below the number of the next (journal/bugs/K8.md).
 #include <gtest/gtest.h>
 
 #include "directory/core/log_entry.hpp"

@@ -48,7 +48,7 @@ TEST_F(PasswordGuessingTest, KnownAddressKeepsItsOwnLimit) {
   EXPECT_EQ(get_error_code(guesser.run_command(make_sign_in("ann"))), ErrorCode::rate_limited);
 }
 
-// journal/bug-K30.md
+// journal/bugs/K30.md
 TEST(PasswordSprayingTest, ExpectedFailureOneAddressCannotGuessAtAnyNumberOfAccounts) {
   constexpr TimePoint now{1h};
   constexpr std::uint32_t ip = 1;

@@ -28,7 +28,7 @@ struct KnownSourceTest : testing::Test, DirectoryWorld {
 
 TEST_F(KnownSourceTest, ReplicaThatGrantedTheSignInExemptsItsAddress) { expect_exemption_at(0); }
 
-// journal/bug-K30.md
+// journal/bugs/K30.md
 TEST_F(KnownSourceTest, ExpectedFailureEveryReplicaExemptsAKnownAddress) { expect_exemption_at(1); }
 
 }  // namespace

@@ -158,7 +158,7 @@ TEST_F(StandingTest, PartitionBetweenSupernodesWithTheSameClientCountEvictsNobod
   EXPECT_EQ(get_status().supernode_count, 4);
 }
 
-// journal/supernode-standing.md
+// journal/decisions/supernode-standing.md
 TEST_F(StandingTest, ExpectedFailurePartitionEvictsNoSupernodeThatHasClients) {
   add_supernodes(4);
   set_client_counts(7);

@@ -91,7 +91,7 @@ TEST_F(MachineFreezes, OverHalfAPercentOfAllMachineTimeMakesTheRunInvalid) {
   EXPECT_THAT(build_report()["invalid_reasons"].dump(), HasSubstr("frozen for 0.52%"));
 }
 
-// journal/review-of-changed-checks.md
+// journal/results/review-of-changed-checks.md
 TEST_F(MachineFreezes, ExpectedFailureShortFreezeExcusesNoDropAMinuteLater) {
   add_connected_call(5s);
   add_record(10s, no_device, record::MachineFrozen{0, 250});
@@ -102,7 +102,7 @@ TEST_F(MachineFreezes, ExpectedFailureShortFreezeExcusesNoDropAMinuteLater) {
             report["ignoring_freezes"]["metrics"]["dropped_calls"]);
 }
 
-// journal/review-of-changed-checks.md
+// journal/results/review-of-changed-checks.md
 TEST_F(MachineFreezes, ExpectedFailureShortFreezeDoesNotRestartTheRecoveryTime) {
   add_restart(10s, 0);
   for (Duration time = 11s; time < 50s; time += 100ms) {

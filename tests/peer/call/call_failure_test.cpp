@@ -207,7 +207,7 @@ TEST_F(PausedMachineTest, CallerNeitherConnectsToNorHearsAReplacedSessionThatIsC
   }
 }
 
-// journal/answer-permits.md
+// journal/decisions/answer-permits.md
 TEST_F(PausedMachineTest, ExpectedFailureReplacedSessionCannotAnswerACallerThatWasPausedWithIt) {
   start_ringing();
   world.is_directory_up = false;

@@ -49,7 +49,7 @@ TEST_F(GrowingQueueTest, LeavesTheRelayAndLosesNoFrame) {
   expect_lossless_move();
 }
 
-// journal/answer-permits.md
+// journal/decisions/answer-permits.md
 TEST(GrowingQueuePhaseTest, ExpectedFailureLeavesTheRelayInTimeWheneverTheAudioStarts) {
   struct DelayedCall : GrowingQueueTest {
     void TestBody() override {}

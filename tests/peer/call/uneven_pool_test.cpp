@@ -91,7 +91,7 @@ TEST_F(UnevenPoolTest, CallsSurviveTheLossOfThreeQuartersOfTheUplink) {
   expect_calls_to_survive_loss(0.75);
 }
 
-// journal/bug-calls-drop-in-saturated-pool.md
+// journal/bugs/calls-drop-in-saturated-pool.md
 TEST_F(UnevenPoolTest, ExpectedFailureCallsSurviveTheLossOfMostOfTheUplink) {
   expect_calls_to_survive_loss(0.85);
 }

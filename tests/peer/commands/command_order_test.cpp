@@ -176,7 +176,7 @@ TEST_F(CommandOrderTest, CallIsNotDialledAsTheNextUser) {
   EXPECT_THAT(list_callers(carl), ElementsAre("bob"));
 }
 
-// A process that does not run cannot reply: journal/bug-K22.md.
+// A process that does not run cannot reply: journal/bugs/K22.md.
 TEST_F(CommandOrderTest, ProcessThatGotNoCpuTimeRepliesAsSoonAsItRuns) {
   WholePeer& device = add_user("ann");
   const CommandId id = device.submit_command({get_profile});

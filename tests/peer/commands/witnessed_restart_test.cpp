@@ -160,7 +160,7 @@ TEST_F(RolledBackBlockTest, BlockedCallerDoesNotRingWhileAListChangeWaitsForTheR
   EXPECT_EQ(ann->count_events(EventKind::ringing), 0);
 }
 
-// journal/outside-test-rings.md
+// journal/results/outside-test-rings.md
 TEST_F(RolledBackBlockTest, ExpectedFailureUnsentBlockHidesNoEarlierOne) {
   block_and_roll_back();
   expect_no_ring_without_the_directory();
@@ -171,7 +171,7 @@ TEST_F(RolledBackBlockTest, ExpectedFailureUnsentBlockHidesNoEarlierOne) {
   EXPECT_NE(get_outcome(bob->run_command({call, "ann"})), ok);
 }
 
-// journal/outside-test-rings.md
+// journal/results/outside-test-rings.md
 TEST_F(WitnessedRestartTest, ExpectedFailureRolledBackDeviceStaysInvisible) {
   ann->start_process();
   network.run_for(30s);
@@ -222,7 +222,7 @@ TEST_F(SessionWithoutListsTest, DoesNotRingForABlockedCaller) {
   EXPECT_EQ(device.count_events(EventKind::ringing), 0);
 }
 
-// journal/bug-session-without-lists.md
+// journal/bugs/session-without-lists.md
 TEST_F(SessionWithoutListsTest, ExpectedFailureSeesAndShowsPresence) {
   const WholePeer& device = add_device_before_outage();
   EXPECT_EQ(get_shown_presence(), Presence::online);

@@ -105,7 +105,7 @@ TEST_F(MissedCallTest, AnsweredDeclinedAndCancelledCallsAreNotListed) {
   EXPECT_EQ(list_calls(ann), Lines{});
 }
 
-// journal/outside-test-account-features.md
+// journal/results/outside-test-account-features.md
 TEST_F(MissedCallTest, ExpectedFailureRejectionConcurrentWithTheCallersHangUpIsNotListed) {
   const CallId call_id = ring_ann();
   bob->submit_command({.kind = hang_up, .call_id = call_id});
@@ -113,7 +113,7 @@ TEST_F(MissedCallTest, ExpectedFailureRejectionConcurrentWithTheCallersHangUpIsN
   EXPECT_EQ(list_calls(ann), Lines{});
 }
 
-// journal/outside-test-account-features.md
+// journal/results/outside-test-account-features.md
 TEST_F(MissedCallTest, ExpectedFailureRetransmittedReportKeepsTheDialTime) {
   ann->kill_process();
   const std::int64_t dial_time = cluster.get_unix_time();
@@ -143,7 +143,7 @@ TEST_F(MissedCallTest, BlockedCallerLeavesNoneWithOrWithoutTheDirectory) {
   EXPECT_TRUE(bob->records[overlay::StateKey::missed_calls].empty());
 }
 
-// journal/outside-test-account-features.md
+// journal/results/outside-test-account-features.md
 TEST_F(MissedCallTest, ExpectedFailureCallerWhoWasBlockedAtTheDialIsNotListedAfterAnUnblock) {
   run_successfully(ann, {block_user, "bob"});
   cut_off_peer(*bob);

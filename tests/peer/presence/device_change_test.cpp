@@ -26,7 +26,7 @@ TEST_F(DeviceChangeTest, UserWhoMovesToADistantDeviceStaysOnline) {
   }
 }
 
-// journal/bug-K10.md
+// journal/bugs/K10.md
 TEST_F(DeviceChangeTest, ReplacedSessionBehindAPartitionCannotWriteAndEndsAtTheRepair) {
   const Address address{0x0d000001, 5000};
   const auto is_with_directory = [&](const Address& host) {

@@ -1,4 +1,4 @@
-// Only mutual contacts learn that an invisible user is signed in (journal/bug-M13.md).
+// Only mutual contacts learn that an invisible user is signed in (journal/bugs/M13.md).
 #include <set>
 
 #include "peer/presence/whole_peer_fixture.hpp"
@@ -118,7 +118,7 @@ TEST_F(InvisibleCalleeTest, DirectoryGivesAStrangerNeitherHintNorEpoch) {
   EXPECT_EQ(location.epoch, Epoch{});
 }
 
-// journal/bug-M13.md. Only a modified client asks for the permit of a caller that has not dialled.
+// journal/bugs/M13.md. Only a modified client asks for the permit of a caller that has not dialled.
 TEST_F(InvisibleCalleeTest, ExpectedFailurePermitDoesNotConfirmTheSessionOfAnInvisibleStranger) {
   EXPECT_FALSE(request_permit(add_signed_in_device("dan"),
                               {crypto::derive_user_id("ann"), ann->get_status().epoch}));

@@ -151,7 +151,7 @@ TEST_F(PresenceBacklogTest, ClientsLeaveASlowServerThatIsAloneInItsGroup) {
   EXPECT_EQ(count_displays(*this, Presence::online), user_count * (user_count - 1));
 }
 
-// The pool has uplink to spare, but only a member can serve a group: journal/bug-K16.md
+// The pool has uplink to spare, but only a member can serve a group: journal/bugs/K16.md
 TEST_F(PresenceBacklogTest, ExpectedFailureGroupWithOneSlowMemberShowsArrivingClientsInTime) {
   constexpr int user_count = 800;
   add_supernodes(24);
@@ -193,7 +193,7 @@ TEST_F(PresenceUplinkTest, OneMegabitShowsArrivingClientsInTime) {
   EXPECT_EQ(count_displays(*this, Presence::online), pair_count);
 }
 
-// The records do not fit into presence_lag_max: journal/bug-K16.md
+// The records do not fit into presence_lag_max: journal/bugs/K16.md
 TEST_F(PresenceUplinkTest, QuarterMegabitShowsTheLateOnesAsUnknown) {
   attach_users(256);
   network.run_for(presence_lag_max);

@@ -87,7 +87,7 @@ TEST_P(CutPathTest, NobodyGoesOfflineAfterAOneWayCutAtLongRoundTrips) {
   expect_everyone_stayed_online();
 }
 
-// No record can cross the split: journal/bug-pool-partition-breaks-presence.md
+// No record can cross the split: journal/bugs/pool-partition-breaks-presence.md
 TEST_P(CutPathTest, ContactsInTheOtherPartOfASplitPoolAreUnknownUntilItHeals) {
   network.filter = [this](const Packet& packet) {
     const Address& destination = packet.destination.address;
@@ -224,7 +224,7 @@ TEST_P(RepeatedRestartTest, StoppedUserGoesOfflineWhileTheWholePoolKeepsRestarti
   EXPECT_EQ(restart_pool_repeatedly(10s), Presence::offline);
 }
 
-// No member lives long enough to know: journal/bug-restarting-pool-shows-dead-users-online.md
+// No member lives long enough to know: journal/bugs/restarting-pool-shows-dead-users-online.md
 TEST_P(RepeatedRestartTest, StoppedUserIsUnknownWithRestartsEvery4Seconds) {
   EXPECT_EQ(restart_pool_repeatedly(4s), Presence::unknown);
 }

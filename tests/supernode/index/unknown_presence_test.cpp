@@ -167,7 +167,7 @@ TEST_F(UnknownPresenceTest, ClientLeavesAServerThatAloneCannotReachAGroup) {
   EXPECT_TRUE(dan.wait_until_shown("bob", Presence::away, presence::bound::delivery));
 }
 
-// journal/bug-pool-partition-breaks-presence.md
+// journal/bugs/pool-partition-breaks-presence.md
 TEST_F(UnknownPresenceTest, ExpectedFailureClientThatCannotLeaveASmallPartIsNotShownOffline) {
   add_device("cat", {0});
   ASSERT_TRUE(ann->wait_until_shown("cat", Presence::online, 10s));

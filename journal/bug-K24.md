@@ -1,4 +1,0 @@
-# A peer handled no input while it waited for its disk
-
-A model, as a tester, reproduced this bug from the manual. [That entry](bug-disk-wait-stops-call-audio.md) has its cause,
-fix and tests.

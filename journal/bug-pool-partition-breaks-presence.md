@@ -1,41 +1,0 @@
-# A partition of the pool shows online contacts as offline (open)
-
-**Found by** a model, as a tester, also in ff51f76. With no path between three supernodes and the other three, 30 of 56
-pairs showed `offline`, although every client reached every supernode. Calls still rang.
-
-**Cause.** To each part the other has crashed, so its records lapse. [Witnesses](bug-supernode-pair-cut-breaks-presence.md)
-need a supernode that reaches both ends.
-
-**Why it stays.** Take a watcher whose attachments are all in one part, and a contact whose attachments are all in the other. The watcher
-and its part receive exactly what they would if the other part and the contact had crashed, and must then show `offline` within 60 s.
-So no change among supernodes can fix it: the record must cross in a client, or in the directory, which holds no presence.
-
-**Attempt.** Each client moved its record and subscription to its next attachment every 5 s, so that both parts kept its record. In
-simulation, six supernodes were split for 3 minutes, with 12 mutual contacts of three random attachments each, and four seeds.
-
-| | Traffic without a fault, kB a minute | Pairs of 132 that were ever `offline` | False changes |
-|---|---|---|---|
-| Present | 193 | 64 to 72 | 64 to 72 |
-| Attempt | 413 | 11 to 22 | 232 to 432 |
-
-It doubles the traffic at all times, and a contact with attachments in only one part flaps. It was not kept. Such a client would
-have to search the pool for every part. The promise on presence is for storms, which have no partitions.
-
-**Test.** `CutPathTest.ExpectedFailureNobodyGoesOfflineWhenThePoolSplitsInTwo`.
-
-## Outcome: `unknown`, unless the other part is small
-
-The proof assumed that a part learns nothing from outside, but the directory goes on counting the other part. If over a third of its count
-is neither in a supernode's view nor has left that in the last 20 s, the supernode's clients show [`unknown`](unknown-presence.md) in place of
-`offline`. After 15 s with over half missing, they try their other attachments, which repairs the presence of those that have one in the larger part.
-
-- The count needs no new request. Asking the directory about each lapsed server would cost most in a storm, when all of them are dead.
-- The other part can show as `offline` first, within the 60 s. Showing `unknown` at each lapse would delay every true `offline` in a storm.
-- A part that is also cut off from the directory looks exactly like a crash.
-
-**Open.** A client with all attachments in a part of at most a third is still shown `offline` by the rest. A lower threshold would let a
-few unreachable supernodes make every offline contact unknown. Such a client should search the directory's sample for the larger part.
-
-**Tests.** The test above became `CutPathTest.ContactsInTheOtherPartOfASplitPoolAreUnknownUntilItHeals`, since no design passes it.
-`UnknownPresenceTest.ClientsLeaveTheSmallerPartOfASplitPool`, `CrashOfHalfThePoolIsNoSplitWhileTheDirectoryStillCountsIt`, and
-`ExpectedFailureClientThatCannotLeaveASmallPartIsNotShownOffline`.

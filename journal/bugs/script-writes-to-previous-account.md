@@ -1,0 +1,19 @@
+# After a refused sign-in, a script changed the previous user's account
+
+**Found by.** A model, as a tester of the fixes, on the unchanged programs.
+
+**Symptom.** With a mistyped password in `peer < script`, a malformed `sign_in` request, or thousands of lines after a
+refused one, the script's writes went to the user whose session the device still held.
+
+**Cause.** [The command queue](../decisions/command-order.md) assumed that a command that arrives after a refusal was given with
+knowledge of it. A console submits a line long after it was written, and kept a malformed `sign_in` from the queue.
+
+**Fix.** Both consoles mark the commands that were written before the reply, with `Command::is_pipelined`, and the queue
+refuses them. With a backlog of over 32 KiB the writer may be blocked, so every command up to the next `sign_in` counts.
+A malformed `sign_in` reaches the queue as an invalid one.
+
+A line that is written after the reply cannot be told from a reaction to it, and still belongs to the remaining session.
+
+**Test.** `test_commands_after_a_refused_sign_in_spare_the_previous_user` failed before the fix.
+
+**Cost.** One field of the library, and one system call for each JSON request.
