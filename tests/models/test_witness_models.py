@@ -1,4 +1,4 @@
-"""Checks the design in journal/decisions/witness-model.md, whose models are in models/witnesses/."""
+"""Checks the design in journal/decisions/witness-model.md with the models in models/witnesses."""
 
 from pathlib import Path
 
