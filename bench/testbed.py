@@ -55,11 +55,11 @@ def list_process_tree(process: Process) -> list[psutil.Process]:
 class Testbed(contextlib.ExitStack):
     """The files, addresses and processes of one run. Closing it removes them."""
 
-    def __init__(self, seconds: float) -> None:
+    def __init__(self, seconds: float, parent_directory: Path = Path("/var/tmp")) -> None:
+        """The default `parent_directory` is on a disk, so a replica's fsync is real."""
         super().__init__()
         self.seconds = seconds
-        # /var/tmp is on a disk, so a replica's fsync is real.
-        self.directory = Path(self.enter_context(tempfile.TemporaryDirectory(dir="/var/tmp")))
+        self.directory = Path(self.enter_context(tempfile.TemporaryDirectory(dir=parent_directory)))
         # The end-to-end tests use 127.1.0.0/16.
         self.subnet = f"127.{2 + get_claim_index()}"
         self.server_ip = f"{self.subnet}.0.1"

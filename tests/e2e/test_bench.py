@@ -1,5 +1,7 @@
 """A short run of the benchmark's own generators. It checks their results, not their speed."""
 
+from pathlib import Path
+
 import pytest
 
 from bench import peer_paths, product_paths, testbed
@@ -18,14 +20,14 @@ def test_report_compares_medians_and_shows_the_worst_runs() -> None:
     assert report["overload"]["peer"]["answered_within_5s"] == pytest.approx(0.2)
 
 
-def test_packet_generator_gets_its_packets_back() -> None:
-    with testbed.Testbed(seconds=1) as run:
+def test_packet_generator_gets_its_packets_back(tmp_path: Path) -> None:
+    with testbed.Testbed(seconds=1, parent_directory=tmp_path) as run:
         figures = peer_paths.measure_udp_echo(run)
     assert figures["succeeded"] > testbed.PACKETS_IN_FLIGHT
 
 
-def test_call_generator_completes_its_calls() -> None:
-    with testbed.Testbed(seconds=2) as run:
+def test_call_generator_completes_its_calls(tmp_path: Path) -> None:
+    with testbed.Testbed(seconds=2, parent_directory=tmp_path) as run:
         product_paths.start_network(run, supernode_count=2)
         figures = run.measure_bench_load(["calls", product_paths.NETWORK_OPTION],
                                          users=200, in_flight=4)

@@ -1,0 +1,29 @@
+import os
+import shutil
+import tempfile
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+# Each takes several minutes on one worker, so a late start would leave the other workers idle.
+LONGEST_FILES = {"test_storm.py", "test_interrupted_commands.py", "test_recovery.py",
+                 "test_models.py"}
+
+
+def pytest_configure() -> None:
+    """Use tmpfs: on a shared disk, one test's writes delay the fsync of all others by seconds."""
+    tempfile.tempdir = os.environ.setdefault("TMPDIR", "/dev/shm")
+
+
+def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
+    items.sort(key=lambda item: item.path.name not in LONGEST_FILES)
+
+
+@pytest.fixture(autouse=True)
+def remove_files_of_passed_test(tmp_path: Path, request: pytest.FixtureRequest) -> Iterator[None]:
+    """etcd preallocates 125 MB for each member, which is over 30 GB in a whole run."""
+    failure_count = request.session.testsfailed
+    yield
+    if request.session.testsfailed == failure_count:
+        shutil.rmtree(tmp_path, ignore_errors=True)
