@@ -50,6 +50,8 @@ A freeze counts as a `suspend` event, whose effects do not depend on its duratio
 `ignoring_freezes` has the uncorrected figures, but the verdict does not use them. A fix would excuse only a drop within a timeout of the freeze, and subtract the freeze from
 open samples. The tests are in the commit "Show that a short freeze of a machine hides a later drop and the recovery time".
 
+Since fixed for freezes of up to 3 s, the lag that a valid run may have anyway: they now stop only the clock of reply deadlines. Longer ones still count as `suspend`, and the limit allows one on each machine every 10 minutes.
+
 Smaller: only a record of a device or of late actions ends a freeze. With `--directory-cores`, the monitor watches only the workers' cores.
 It does not lock its memory, so paging that stalls every process would count as a freeze (not tried).
 

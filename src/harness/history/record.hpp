@@ -156,6 +156,9 @@ struct Stopped {
 /// Timed just before the device is frozen, and just before it is resumed.
 struct FreezeChanged {
   bool is_frozen = false;
+  /// Only the device's active time stops, and it stays available. Never stored: MachineFreezeSink
+  /// derives it.
+  bool is_brief = false;
 };
 
 /// The network faults now in force on the machine. They persist across its restarts.

@@ -3,6 +3,12 @@
 #include <ranges>
 
 namespace cedarline::harness {
+namespace {
+
+/// A valid run may lag this long without any excuse, so a shorter freeze interrupts no call.
+constexpr Duration brief_freeze_duration_max = 3s;
+
+}  // namespace
 
 void MachineFreezeSink::add_record(const Record& record) {
   while (!freeze_ends_.empty() && freeze_ends_.begin()->first <= record.time) {
@@ -48,6 +54,7 @@ void MachineFreezeSink::begin_freeze(std::uint32_t host, Interval interval) {
   Machine& machine = machines_[host];
   machine.freezes.push_back(interval);
   machine.is_frozen = true;
+  machine.is_freeze_brief = interval.end - interval.start <= brief_freeze_duration_max;
   freeze_ends_.emplace(interval.end, host);
   write_freeze_changes(machine, interval.start);
 }
@@ -63,9 +70,11 @@ void MachineFreezeSink::end_freeze(std::uint32_t host, Duration time) {
 }
 
 void MachineFreezeSink::write_freeze_changes(const Machine& machine, Duration time) {
+  const record::FreezeChanged change{.is_frozen = machine.is_frozen,
+                                     .is_brief = machine.is_freeze_brief};
   for (const DeviceIndex index : machine.devices) {
     if (const Device& device = devices_.at(index); device.has_process && !device.is_suspended) {
-      output_.add_record({time, index, record::FreezeChanged{machine.is_frozen}});
+      output_.add_record({time, index, change});
     }
   }
 }

@@ -10,7 +10,8 @@
 namespace cedarline::harness {
 
 /// Passes a run's records on, and for each MachineFrozen:
-/// - adds FreezeChanged for each running device of that machine, at its start and end;
+/// - adds FreezeChanged for each running device of that machine, at its start and end. One of at
+///   most 3 s is marked as brief;
 /// - subtracts it from the lag of that machine's ActionsDelayed.
 /// A record from the machine ends its freeze at once, because it shows that something ran there.
 class MachineFreezeSink final : public RecordSink {
@@ -31,6 +32,8 @@ class MachineFreezeSink final : public RecordSink {
     /// In order of time.
     std::vector<Interval> freezes;
     bool is_frozen = false;
+    /// Of the latest freeze.
+    bool is_freeze_brief = false;
   };
 
   struct Device {

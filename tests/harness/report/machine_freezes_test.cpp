@@ -91,8 +91,16 @@ TEST_F(MachineFreezes, OverHalfAPercentOfAllMachineTimeMakesTheRunInvalid) {
   EXPECT_THAT(build_report()["invalid_reasons"].dump(), HasSubstr("frozen for 0.52%"));
 }
 
-// journal/results/review-of-changed-checks.md
-TEST_F(MachineFreezes, ExpectedFailureShortFreezeExcusesNoDropAMinuteLater) {
+TEST_F(MachineFreezes, ShortFreezeExtendsADeadlineByItsDuration) {
+  add_restart(10s, 0);
+  add_record(11s, no_device, record::MachineFrozen{0, 1000});
+  add_record(16s, 0, record::SignedIn{Epoch{2}});
+  const auto report = build_report();
+  EXPECT_EQ(report["promises"]["sign_in_deadline"]["violations"], 0);
+  EXPECT_EQ(report["ignoring_freezes"]["promises"]["sign_in_deadline"]["violations"], 1);
+}
+
+TEST_F(MachineFreezes, ShortFreezeExcusesNoDropAMinuteLater) {
   add_connected_call(5s);
   add_record(10s, no_device, record::MachineFrozen{0, 250});
   add_record(70s, 0, record::AudioSummary{call, 100, 60});
@@ -102,8 +110,7 @@ TEST_F(MachineFreezes, ExpectedFailureShortFreezeExcusesNoDropAMinuteLater) {
             report["ignoring_freezes"]["metrics"]["dropped_calls"]);
 }
 
-// journal/results/review-of-changed-checks.md
-TEST_F(MachineFreezes, ExpectedFailureShortFreezeDoesNotRestartTheRecoveryTime) {
+TEST_F(MachineFreezes, ShortFreezeDoesNotRestartTheRecoveryTime) {
   add_restart(10s, 0);
   for (Duration time = 11s; time < 50s; time += 100ms) {
     add_record(time, 0, record::AttemptStarted{overlay::AttemptKind::resume});

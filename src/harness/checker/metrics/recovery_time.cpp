@@ -31,7 +31,7 @@ void RecoveryTime::handle_record(const Device& /*device*/, const record::Started
 }
 
 void RecoveryTime::handle_record(const Device& /*device*/, const record::FreezeChanged& freeze) {
-  update_last_return(!freeze.is_frozen);
+  update_last_return(!freeze.is_frozen && !freeze.is_brief);
 }
 
 void RecoveryTime::handle_record(const Device& /*device*/,

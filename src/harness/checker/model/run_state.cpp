@@ -157,8 +157,8 @@ void RunState::apply_body(Device& device, const record::Stopped& stopped) {
 }
 
 void RunState::apply_body(Device& device, const record::FreezeChanged& freeze) {
-  device.is_frozen = freeze.is_frozen && device.has_process;
-  device.active_time.set_running(device.has_process && !device.is_frozen, get_stopwatch_time());
+  device.is_frozen = freeze.is_frozen && !freeze.is_brief && device.has_process;
+  device.active_time.set_running(device.has_process && !freeze.is_frozen, get_stopwatch_time());
 }
 
 void RunState::apply_body(Device& device, const record::ImpairmentChanged& impairment) {
