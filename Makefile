@@ -3,7 +3,8 @@ PYTHON := /usr/bin/python3
 PREFIX := /usr/local
 JOBS := $(shell nproc)
 CEDARLINE := build/release/bin/cedarline
-CTEST := ctest --parallel $(JOBS) --output-on-failure --no-tests=error
+# On a shared disk, one test's writes delay the fsync of all others by seconds.
+CTEST := TMPDIR="$${TMPDIR:-/dev/shm}" ctest --parallel $(JOBS) --output-on-failure --no-tests=error
 UNIT_RESULTS := build/unit-test.xml
 END_TO_END_RESULTS := build/end-to-end-test.xml
 
@@ -38,7 +39,7 @@ test: test-programs
 	@$(MAKE) --keep-going unit-test end-to-end-test; status=$$?; \
 	  tools/count_tests.py $(UNIT_RESULTS) $(END_TO_END_RESULTS) && exit $$status
 
-# Writeback of the build's output would delay etcd's fsync, and so cause timeouts and elections.
+# Writeback of the build's output would delay the tests' reads of programs and libraries.
 unit-test: test-programs
 	sync --file-system build
 	$(CTEST) --test-dir build/release --output-junit "$(CURDIR)/$(UNIT_RESULTS)"
