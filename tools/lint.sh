@@ -1,5 +1,5 @@
 #!/bin/bash
-# check:  the formatter check and the Python linters.
+# check:  the formatter check, the Python linters and the links of the documentation.
 # tidy:   clang-tidy, which needs the release build's generated headers.
 # format: rewrites the C++ files.
 set -euo pipefail
@@ -15,6 +15,7 @@ case ${1:-} in
     list_files '*.[ch]pp' | xargs clang-format-19 --dry-run --Werror || status=1
     list_files '*.py' | xargs /usr/bin/python3 -m flake8 || status=1
     list_files '*.py' | xargs /usr/bin/python3 -m mypy || status=1
+    tools/check_links.py || status=1
     exit $status
     ;;
   tidy)
