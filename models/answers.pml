@@ -1,5 +1,5 @@
 /*
- * The rule for `answer` (docs/calls.md), at a callee whose machine may be paused with all its
+ * The rule for `answer` (docs/permits.md), at a callee whose machine may be paused with all its
  * clocks, so that no permit that it holds need ever expire:
  *   - an `answer` that is given after a newer login has been acknowledged never succeeds, and its
  *     caller neither connects nor plays its audio.

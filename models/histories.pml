@@ -1,5 +1,5 @@
 /*
- * The rule for giving up a disk's data (docs/recovery.md, "Histories"), for three replicas, under
+ * The rule for giving up a disk's data (docs/histories.md), for three replicas, under
  * `recover`, `restore`, and a disk that is foreign, deployed again, or rolled back or restored with
  * a replica.toml of one address. A write that the newest history acknowledged stays on some disk, and
  * a directory that forms from all disks without an operator serves it.

@@ -1,5 +1,5 @@
 /*
- * The epoch and permit rules of docs/directory.md, for one user and two replicas:
+ * The epoch and permit rules of docs/permits.md, for one user and two replicas:
  *   - no session holds a valid permit once a later session has been acknowledged;
  *   - only the device of the latest password sign-in resumes;
  *   - a sign-in advances the epoch at most once, however often it is replayed.

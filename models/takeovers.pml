@@ -1,5 +1,5 @@
 /*
- * The rules of docs/sessions.md by which the two ends of a call learn that the session of one has
+ * The rules of docs/takeovers.md by which the two ends of a call learn that the session of one has
  * been replaced. The new device does nothing after its sign-in commits.
  *   - Once nothing more can happen, every end that is attached to its supernode has ended the call.
  *   - No end ends it while the session is current.
