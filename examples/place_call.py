@@ -10,6 +10,7 @@ password is read from the terminal or the standard input. The call ends with the
 import ctypes
 import getpass
 import json
+import os
 import sys
 import time
 import wave
@@ -89,6 +90,13 @@ class Client:
         return bytes(samples) if status == 0 else None
 
 
+def read_password() -> str:
+    if sys.stdin.isatty():
+        return getpass.getpass()
+    # A file from Windows has a byte-order mark and CRLF.
+    return input().removeprefix("\ufeff").removesuffix("\r")
+
+
 def wait_for_answer(client: Client, call_id: int) -> None:
     while True:
         event = client.receive_message(200)
@@ -113,22 +121,25 @@ def stream_audio(client: Client, call_id: int, speech: wave.Wave_read,
 
 def place_call(network_file: str, state_directory: str, user: str, callee: str, input_file: str,
                output_file: str) -> None:
-    with wave.open(input_file) as speech, wave.open(output_file, "wb") as recording:
-        recording.setparams(speech.getparams())
+    if os.path.exists(output_file) and os.path.samefile(input_file, output_file):
+        raise RuntimeError(f"{output_file} is both the input and the output")
+    with wave.open(input_file) as speech:
         if (speech.getnchannels(), speech.getsampwidth()) != (1, SAMPLE_SIZE):
             raise RuntimeError(f"{input_file} must be mono with 16 bits")
         client = Client(network_file=network_file, state_directory=state_directory,
                         supernode_mode="never", pcm_sample_rate=speech.getframerate(),
                         cancels_echo=False)
         try:
-            if client.run_command("get_status")["user"] != user.lower():
-                password = getpass.getpass() if sys.stdin.isatty() else input()
-                client.run_command("sign_in", user=user, password=password)
+            if client.run_command("get_status")["user"] != user.strip().lower():
+                client.run_command("sign_in", user=user, password=read_password())
             call_id = client.run_command("call", user=callee)["call_id"]
             print("Ringing.", flush=True)
             wait_for_answer(client, call_id)
             print("Connected.", flush=True)
-            stream_audio(client, call_id, speech, recording)
+            # Only now, so that a failed call leaves an earlier recording as it is.
+            with open(output_file, "wb") as output, wave.open(output, "wb") as recording:
+                recording.setparams(speech.getparams())
+                stream_audio(client, call_id, speech, recording)
         finally:
             client.close()  # It hangs up.
 

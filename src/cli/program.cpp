@@ -9,7 +9,9 @@
 #include <cstdio>
 #include <cstdlib>
 #include <exception>
+#include <span>
 
+#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
 #include "base/check.hpp"
@@ -54,12 +56,53 @@ void make_integers_decimal(CLI::App& command) {
   }
 }
 
+/// An argument in the wrong position is quoted by whatever refuses it, and may be a URL with
+/// credentials. This replaces them in `message`, whether they are escaped or not.
+std::string mask_credentials(std::string message, std::span<char* const> arguments) {
+  for (std::string_view argument : arguments) {
+    if (const std::size_t scheme_end = argument.find("://"); scheme_end != argument.npos) {
+      argument.remove_prefix(scheme_end + 3);
+    } else if (argument.find(':') > argument.rfind('@')) {
+      continue;
+    }
+    if (const std::size_t end = argument.rfind('@'); end != argument.npos) {
+      const std::string credentials(argument.substr(0, end + 1));
+      const std::string quoted = fmt::format("{:?}", credentials);
+      absl::StrReplaceAll({{credentials, "***@"}, {quoted.substr(1, quoted.size() - 2), "***@"}},
+                          &message);
+    }
+  }
+  return message;
+}
+
+/// CLI11 would quote every unexpected argument, among them the secret after a mistyped option.
+std::string describe_unexpected_argument(const CLI::App& app, std::span<char* const> arguments) {
+  const std::vector<std::string> unexpected = app.remaining(true);
+  const auto argument = std::ranges::find_first_of(arguments.subspan(1), unexpected);
+  if (argument == arguments.end()) {
+    return "an argument was not expected";
+  }
+  const std::string_view text = *argument;
+  if (!text.starts_with('-')) {
+    return fmt::format("argument {} was not expected", argument - arguments.begin());
+  }
+  return fmt::format("the option {:?} was not expected",
+                     text.substr(0, text.starts_with("--") ? text.find_first_of("=: ") : 2));
+}
+
 int run_command_line(int argument_count, char** arguments, const CommandAdder& add_commands) {
   CLI::App app("Cedarline's sign-in and call-setup network", "cedarline");
   app.set_version_flag("--version", CEDARLINE_VERSION);
   app.require_subcommand(1);
   add_commands(app);
   make_integers_decimal(app);
+  const std::span<char* const> argument_list(arguments, argument_count);
+  app.failure_message([&](const CLI::App*, const CLI::Error& error) {
+    const bool is_unexpected = dynamic_cast<const CLI::ExtrasError*>(&error) != nullptr;
+    return (is_unexpected ? describe_unexpected_argument(app, argument_list)
+                          : mask_credentials(error.what(), argument_list)) +
+           "\nRun with --help for more information.\n";
+  });
   try {
     app.parse(argument_count, arguments);
   } catch (const CLI::RuntimeError& error) {
@@ -85,7 +128,8 @@ void run_program(int argument_count, char** arguments, const CommandAdder& add_c
   try {
     exit_status = run_command_line(argument_count, arguments, add_commands);
   } catch (const std::exception& error) {
-    std::fprintf(stderr, "cedarline: %s\n", error.what());
+    std::fprintf(stderr, "cedarline: %s\n",
+                 mask_credentials(error.what(), {arguments, arguments + argument_count}).c_str());
   }
   // gRPC's threads may still be running, and would crash on what OpenSSL's exit handler frees.
   std::fflush(nullptr);

@@ -1,3 +1,4 @@
+#include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
@@ -95,6 +96,18 @@ void reject_unknown_children(const std::shared_ptr<const Cursor>& cursor) {
   }
 }
 
+/// The parser quotes what it has read, which may be a password or a secret key. It does so after
+/// ", saw", or else in the only quotation marks, unless these hold a key or what is expected.
+std::string remove_quoted_input(std::string_view description) {
+  std::string text(description.substr(0, description.find(", saw ")));
+  const std::size_t first_quote = text.find('\'');
+  if (first_quote != std::string::npos && !absl::StrContains(text, "expected ") &&
+      !absl::StrContains(text, ": cannot ")) {
+    text.replace(first_quote, text.rfind('\'') - first_quote + 1, "'...'");
+  }
+  return text;
+}
+
 std::shared_ptr<const Cursor> make_root_cursor(const std::shared_ptr<Document::State>& state) {
   return std::make_shared<Cursor>(Cursor{state, &state->root});
 }
@@ -125,8 +138,8 @@ Document Document::parse_text(std::string_view text, const std::filesystem::path
   try {
     document.state_->root = toml::parse(text);
   } catch (const toml::parse_error& error) {
-    throw InputError(
-        fmt::format("{}:{}: {}", path.string(), error.source().begin.line, error.description()));
+    throw InputError(fmt::format("{}:{}: {}", path.string(), error.source().begin.line,
+                                 remove_quoted_input(error.description())));
   }
   return document;
 }

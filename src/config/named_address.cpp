@@ -20,6 +20,11 @@ bool is_host_character(char character) {
 }  // namespace
 
 Result<NamedAddress> parse_named_address(std::string_view text) {
+  // The other errors quote `text`, which would then have a password.
+  if (text.find('@') != std::string_view::npos) {
+    return make_error(ErrorCode::invalid_argument,
+                      "expected \"host:port\", without a user and \"@\"");
+  }
   const std::size_t colon = text.rfind(':');
   const std::string host = absl::AsciiStrToLower(trim_text(text.substr(0, colon)));
   std::uint32_t port = 0;

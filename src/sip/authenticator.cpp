@@ -46,7 +46,7 @@ Authenticator::Authenticator(const GatewayConfig& config, TimePoint now,
     if (config.user_agents[index].sip_user.empty()) {
       address_trunk_indices_.push_back(index);
     } else {
-      indices_by_sip_user_[config.user_agents[index].sip_user] = index;
+      indices_by_sip_user_[absl::AsciiStrToLower(config.user_agents[index].sip_user)] = index;
     }
   }
 }

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include <absl/strings/match.h>
 #include <fmt/format.h>
 
 #include "crypto/secure_random.hpp"
@@ -44,6 +45,7 @@ class Gateway {
   void run_until(const std::function<bool()>& is_finished) {
     while (!is_finished()) {
       const TimePoint now = runtime::read_boot_clock();
+      media_pool_.handle_tick(now);
       for (const auto& line : lines_) {
         line->handle_tick(now);
       }
@@ -120,7 +122,8 @@ class Gateway {
     const bool is_register = fields.sip_request->rq_method == sip_method_register;
     const std::string number = get_url_user((is_register ? fields.sip_to : fields.sip_from)->a_url);
     const std::optional<std::string> callee = find_callee(fields.sip_request->rq_url);
-    if (user_agent.trunk_address ? is_register : number != user_agent.sip_user) {
+    if (user_agent.trunk_address ? is_register
+                                 : !absl::EqualsIgnoreCase(number, user_agent.sip_user)) {
       refuse_request(std::move(request), 403);
     } else if (fields.sip_require != nullptr) {
       const sip_require_t* extensions = fields.sip_require;
@@ -162,7 +165,7 @@ class Gateway {
     Line* pooled_line = nullptr;
     for (const auto& line : lines) {
       if (!line->get_config().number.empty()) {
-        if (line->get_config().number == number) {
+        if (absl::EqualsIgnoreCase(line->get_config().number, number)) {
           return line.get();
         }
       } else if (pooled_line == nullptr && !line->has_call() && line->is_callable()) {
@@ -190,6 +193,8 @@ class Gateway {
 
 void run_gateway(const GatewayConfig& config, const runtime::TerminationSignal& signal) {
   Gateway gateway(config);
+  // No call could get an RTP port yet. Requests wait in the socket.
+  signal.wait_for(RtpPortPool::silence_duration_min);
   log_message(to_string(config.listen_address), "listening for SIP");
   gateway.run_until([&] { return signal.is_received(); });
   gateway.shut_down();

@@ -21,7 +21,7 @@ using config::Value;
 constexpr std::size_t allowed_range_count_max = 64;
 
 /// `text` then needs no escape in a SIP address or a quoted string.
-std::string normalize_sip_user(const std::string& text, const Value& location) {
+std::string check_sip_user(const std::string& text, const Value& location) {
   const auto is_allowed = [](char character) {
     return absl::ascii_isalnum(character) ||
            std::string_view("+-._*").find(character) != std::string_view::npos;
@@ -30,10 +30,10 @@ std::string normalize_sip_user(const std::string& text, const Value& location) {
     location.throw_error(fmt::format("expected 1 to {} characters of a-z 0-9 + - . _ *, not {:?}",
                                      sip_user_size_max, text));
   }
-  return absl::AsciiStrToLower(text);
+  return text;
 }
 
-std::string read_sip_user(const Value& value) { return normalize_sip_user(value.to_text(), value); }
+std::string read_sip_user(const Value& value) { return check_sip_user(value.to_text(), value); }
 
 std::string read_user_name(const Value& value) {
   const Result<std::string> name = crypto::normalize_user_name(value.to_text());
@@ -60,8 +60,8 @@ config::Range<std::uint32_t> read_ip_range(const Value& value) {
   return {first, last};
 }
 
-void insert_unique(std::set<std::string>& names, const std::string& name, const Value& location) {
-  if (!names.insert(name).second) {
+void insert_unique(std::set<std::string>& names, const std::string& text, const Value& location) {
+  if (const std::string name = absl::AsciiStrToLower(text); !names.insert(name).second) {
     location.throw_error(fmt::format("{:?} is already in use above", name));
   }
 }
@@ -71,7 +71,11 @@ class UserAgentReader {
  public:
   UserAgentConfig read_phone(const Table& table) {
     UserAgentConfig phone{.lines = {{read_account(table)}}};
-    read_credential(table, table.find_value("sip_user").value_or(table.get_value("user")), phone);
+    const std::optional<Value> sip_user = table.find_value("sip_user");
+    read_credential(table, sip_user.value_or(table.get_value("user")), phone);
+    if (!sip_user) {
+      phone.sip_user = phone.lines[0].account.user;
+    }
     phone.lines[0].number = phone.sip_user;
     return phone;
   }
@@ -194,7 +198,7 @@ GatewayConfig load_gateway_config(const std::filesystem::path& path) {
   std::set<std::string> normalized_numbers;
   for (const std::string& key : numbers.list_keys()) {
     const Value user = numbers.get_value(key);
-    const std::string number = normalize_sip_user(key, user);
+    const std::string number = absl::AsciiStrToLower(check_sip_user(key, user));
     insert_unique(normalized_numbers, number, user);
     config.users_by_number[number] = read_user_name(user);
   }

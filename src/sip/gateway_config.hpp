@@ -26,7 +26,8 @@ struct LineConfig {
 
 /// A phone, which registers and has one line, or a trunk.
 struct UserAgentConfig {
-  /// In lower case. Both are empty for a trunk that is authenticated by its address alone.
+  /// It is sent as written, and compared without regard to case, as a line's number is. Both are
+  /// empty for a trunk that is authenticated by its address alone.
   std::string sip_user;
   std::string sip_password;
   std::optional<Address> trunk_address;

@@ -2,8 +2,6 @@
 
 #include <sched.h>
 
-#include <random>
-
 #include "crypto/secure_random.hpp"
 #include "runtime/sockets.hpp"
 
@@ -140,14 +138,18 @@ void MediaStream::send_packet() {
   next_header_.timestamp += audio::count_frame_samples(get_clock_rate(settings_->codec));
 }
 
-// The first port is random, because phones may still send to those of a process that was killed.
 MediaPool::MediaPool(const GatewayConfig& config)
-    : config_(config),
-      workers_(std::min<std::size_t>(count_usable_cores(), config.calls_max)),
-      next_port_(std::random_device()()) {}
+    : ports_(config, runtime::read_boot_clock()),
+      workers_(std::min<std::size_t>(count_usable_cores(), config.calls_max)) {}
 
-std::shared_ptr<MediaStream> MediaPool::open_stream(MediaStream::FrameSender send_frame) {
-  runtime::Descriptor socket = bind_next_port();
+std::shared_ptr<MediaStream> MediaPool::open_stream(const UserAgentConfig& user_agent,
+                                                    std::uint32_t remote_ip,
+                                                    MediaStream::FrameSender send_frame) {
+  // The sources that receive_packets may accept.
+  runtime::Descriptor socket =
+      ports_.take_socket(runtime::read_boot_clock(), [&](std::uint32_t ip) {
+        return ip == remote_ip || ip == INADDR_LOOPBACK || user_agent.is_in_allowed_range(ip);
+      });
   if (!socket.is_open()) {
     return nullptr;
   }
@@ -161,20 +163,6 @@ std::shared_ptr<MediaStream> MediaPool::open_stream(MediaStream::FrameSender sen
       });
   loop.post([started = stream.get()] { started->process_interval(runtime::read_boot_clock()); });
   return stream;
-}
-
-runtime::Descriptor MediaPool::bind_next_port() {
-  runtime::Descriptor socket = runtime::open_socket(SOCK_DGRAM);
-  const std::int64_t first_port = config_.rtp_ports.min + config_.rtp_ports.min % 2;
-  const std::int64_t port_count = (config_.rtp_ports.max - first_port) / 2 + 1;
-  // In rotation, so that the last packets of a call do not reach the next one.
-  for (std::int64_t count = 0; socket.is_open() && count < port_count; ++count) {
-    const auto port = static_cast<std::uint16_t>(first_port + 2 * (next_port_++ % port_count));
-    if (runtime::bind_socket(socket, {config_.listen_address.ip, port})) {
-      return socket;
-    }
-  }
-  return {};
 }
 
 }  // namespace cedarline::sip

@@ -6,7 +6,7 @@
 #include "audio/jitter_buffer.hpp"
 #include "runtime/descriptor.hpp"
 #include "runtime/loop_thread.hpp"
-#include "sip/gateway_config.hpp"
+#include "sip/rtp_port_pool.hpp"
 #include "sip/sdp.hpp"
 #include "sip/transcoders.hpp"
 
@@ -63,9 +63,12 @@ class MediaPool {
  public:
   explicit MediaPool(const GatewayConfig& config);
 
-  /// Returns null if no port or descriptor is free. `send_frame` is not called after the stream's
-  /// last owner has released it.
-  std::shared_ptr<MediaStream> open_stream(MediaStream::FrameSender send_frame);
+  /// Returns null if no port is free. `remote_ip` is the one that `user_agent` signals from.
+  /// `send_frame` is not called after the stream's last owner has released it.
+  std::shared_ptr<MediaStream> open_stream(const UserAgentConfig& user_agent,
+                                           std::uint32_t remote_ip,
+                                           MediaStream::FrameSender send_frame);
+  void handle_tick(TimePoint now) { ports_.handle_tick(now); }
 
  private:
   struct Worker {
@@ -73,12 +76,9 @@ class MediaPool {
     runtime::LoopThread thread{loop};
   };
 
-  runtime::Descriptor bind_next_port();
-
-  const GatewayConfig& config_;
+  RtpPortPool ports_;
   std::deque<Worker> workers_;
   std::size_t stream_count_ = 0;
-  std::int64_t next_port_ = 0;
 };
 
 }  // namespace cedarline::sip

@@ -64,6 +64,10 @@ class Gateway:
         self.process.terminate()
         assert self.process.wait(DEFAULT_TIMEOUT) == 0
 
+    def kill_process(self) -> None:
+        self.process.kill()
+        self.process.wait(DEFAULT_TIMEOUT)
+
     def wait_for_log(self, text: str, count: int = 1) -> None:
         def has_text() -> bool:
             assert self.process.poll() is None, self.log_file.read_text()

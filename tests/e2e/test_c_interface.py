@@ -60,15 +60,17 @@ def test_examples_sign_in_call_with_audio_and_resume(library_directory: Path,
         command = [sys.executable, str(EXAMPLES / "place_call.py"), str(network.network_file),
                    str(tmp_path / "ann"), "ann", "bob", str(tmp_path / "ann.wav"),
                    str(tmp_path / "at-ann.wav")]
+        (tmp_path / "at-ann.wav").write_text("an earlier recording")
         refusal = subprocess.run(command, input="wrong\n", text=True, capture_output=True,
                                  env=environment, check=False)
         assert refusal.returncode == 1 and "wrong_password" in refusal.stderr
+        assert (tmp_path / "at-ann.wav").read_text() == "an earlier recording"
 
         example = network.enter_context(subprocess.Popen(command, stdin=subprocess.PIPE, text=True,
                                                          env=environment))
         network.callback(example.kill)
         assert example.stdin
-        print(make_password("ann"), file=example.stdin, flush=True)
+        print(make_password("ann"), end="\r\n", file=example.stdin, flush=True)
         bob.run_command("answer", call_id=bob.wait_for_event("ringing", user="ann")["call_id"])
         bob.wait_for_event("call_ended", reason="remote_hung_up")
         assert example.wait(DEFAULT_TIMEOUT) == 0 and bob.stop_process() == 0

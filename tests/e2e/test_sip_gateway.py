@@ -4,7 +4,9 @@ import array
 import itertools
 import math
 import random
+import signal
 import socket
+import time
 import wave
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -240,19 +242,19 @@ def test_requests_without_the_right_credentials_are_refused(network: Network) ->
 
 def test_trunks_use_their_lines_within_the_limits(network: Network) -> None:
     create_accounts(network, "pool")
-    trunk, carrier = UserAgent(network, "pbx"), UserAgent(network, "carrier", host_index=4)
+    trunk, carrier = UserAgent(network, "PBX"), UserAgent(network, "carrier", host_index=4)
     gateway = Gateway(
         network,
-        f'calls_max = 2\n[[trunk]]\naddress = "{trunk.host}"\nsip_user = "pbx"\n'
-        f'sip_password = "{SIP_PASSWORD}"\n{format_line("ann", "1001")}'
+        f'calls_max = 2\n[[trunk]]\naddress = "{trunk.host}"\nsip_user = "PBX"\n'
+        f'sip_password = "{SIP_PASSWORD}"\n{format_line("ann", "Desk1")}'
         f'[[trunk]]\naddress = "{carrier.host}"\nauthentication = "address"\n'
         f'{format_line("pool")}{format_phone("amy")}')
     bob, cat = start_callee(network, "bob"), start_callee(network, "cat")
     gateway.wait_for_log("signed in", 2)
     assert trunk.get_dial_status("bob", caller="1002") == 403
     assert trunk.register().status == 403
-    assert UserAgent(network, "pbx", host_index=5).get_dial_status("bob", caller="1001") == 403
-    trunk.dial("bob", caller="1001")
+    assert UserAgent(network, "pbx", host_index=5).get_dial_status("bob", caller="Desk1") == 403
+    trunk.dial("bob", caller="desk1")
     bob.run_command("reject", call_id=bob.wait_for_event("ringing", user="ann")["call_id"])
     assert trunk.wait_for_final_response("INVITE").status == 603
     call_id = bob.run_command("call", user="pool")["call_id"]
@@ -263,9 +265,9 @@ def test_trunks_use_their_lines_within_the_limits(network: Network) -> None:
     trunk.respond(trunk.wait_for_message("INVITE"), 407, **challenge)
     trunk.wait_for_message("ACK")
     invite = trunk.accept_request("INVITE", trunk.format_sdp())
-    assert invite.start_line == f"INVITE sip:1001@{trunk.host} SIP/2.0"
-    assert compute_md5(compute_md5("pbx", "pbx", SIP_PASSWORD), "123", compute_md5(
-        "INVITE", f"sip:1001@{trunk.host}")) in invite.headers["Proxy-Authorization"]
+    assert invite.start_line == f"INVITE sip:Desk1@{trunk.host} SIP/2.0"
+    assert compute_md5(compute_md5("PBX", "pbx", SIP_PASSWORD), "123", compute_md5(
+        "INVITE", f"sip:Desk1@{trunk.host}")) in invite.headers["Proxy-Authorization"]
     bob.wait_for_event("call_connected", call_id=call_id)
 
     carrier.open_dialog("cat", caller="+1555")
@@ -303,6 +305,55 @@ def test_media_is_exchanged_only_with_the_phone(network: Network) -> None:
     assert 503 in itertools.takewhile(lambda status: status != 481, (
         phone.run_request("OPTIONS").status for _ in range(1000)))
     bob.wait_for_event("call_ended")
+
+
+def connect_phone(network: Network, user: str, callee: Peer,
+                  callee_name: str) -> tuple[UserAgent, int]:
+    """Return a new phone that is in a call with `callee`, and the gateway's RTP port for it."""
+    phone = UserAgent(network, user)
+    phone.dial(callee_name)
+    return phone, answer_dial(phone, callee)[1].media_port
+
+
+def test_restarted_gateway_avoids_the_ports_of_its_earlier_calls(network: Network) -> None:
+    gateway = Gateway(network, "calls_max = 2\nrtp_ports = [20000, 20002]\n"
+                      + format_phone("ann") + format_phone("amy"))
+    bob, cat = start_callee(network, "bob"), start_callee(network, "cat")
+    _, first_port = connect_phone(network, "ann", bob, "bob")
+    # That phone is silent, as if muted, and may send again at any time.
+    gateway.kill_process()
+    gateway.start_process()
+    _, second_port = connect_phone(network, "amy", cat, "cat")
+    assert second_port != first_port
+
+
+def test_port_to_which_the_phones_host_still_sends_is_not_used(network: Network) -> None:
+    gateway = Gateway(network, "calls_max = 1\nrtp_ports = [20000, 20000]\n"
+                      + format_phone("ann") + format_phone("amy"))
+    old_phone, port = connect_phone(network, "ann", start_callee(network, "bob"), "bob")
+    gateway.kill_process()
+    gateway.start_process()
+
+    def dial_beside_old_stream(caller: UserAgent) -> int:
+        """Return 404 if the call gets a port."""
+        caller.open_dialog("nobody")
+        authorization = caller.fetch_authorization("INVITE")
+        gateway.process.send_signal(signal.SIGSTOP)
+        send_rtp(old_phone.rtp_socket, (gateway.address[0], port), [1])
+        caller.send_request("INVITE", caller.format_sdp(), Authorization=authorization)
+        gateway.process.send_signal(signal.SIGCONT)
+        return caller.wait_for_final_response("INVITE").status
+
+    phone = register_phone(network, "amy")
+    assert dial_beside_old_stream(phone) == 503
+    # No host can deny a port to the calls of another.
+    assert dial_beside_old_stream(UserAgent(network, "amy", host_index=4)) == 404
+
+    def is_port_free() -> bool:
+        time.sleep(0.25)  # Within the phone's rate of requests.
+        return phone.get_dial_status("nobody") == 404
+
+    wait_until(is_port_free)
 
 
 def test_call_of_a_restarted_phone_ends(network: Network) -> None:

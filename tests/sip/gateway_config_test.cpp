@@ -85,6 +85,25 @@ TEST_F(GatewayConfigTest, ErrorsNameTheLineAndTheKey) {
   EXPECT_THAT(get_error(phone, 0644), HasSubstr("readable by everyone"));
 }
 
+TEST_F(GatewayConfigTest, ErrorsQuoteNoPartOfAPassword) {
+  for (const std::string password :
+       {"99999999999999999999", "0x999999999999999999", "9.9e999", "99999999", "trQQQQQQ",
+        "9QQQQQQQ", "inQQQQQQ", "\"a\\QQQQQQ\"", "\"a\"QQQQQQ\"", "'a'QQQQQQ'", "9999-99-99",
+        "'QQ'"}) {
+    const std::string error = absl::StrReplaceAll(
+        get_error(absl::StrReplaceAll(phone, {{"'12345678'", password}})), {{path.string(), ""}});
+    EXPECT_THAT(error, ::testing::MatchesRegex(":6: [^9Q]*")) << password;
+  }
+  EXPECT_THAT(get_error("[[trunk]]\naddress = 'sip:pbx:QQ@192.0.2.1:5060'\n"),
+              ::testing::ContainsRegex(":4: trunk.0.address: [^Qq]*$"));
+}
+
+TEST_F(GatewayConfigTest, NamesKeepTheirCase) {
+  const GatewayConfig config = load_text(head + "realm = 'Office'\n" + phone + "sip_user = 'Desk'");
+  EXPECT_EQ(config.realm, "Office");
+  EXPECT_EQ(config.user_agents.at(0).sip_user, "Desk");
+}
+
 TEST_F(GatewayConfigTest, AccountsAreLimited) {
   std::string phones;
   for (std::size_t index = 0; index < line_count_max; ++index) {
