@@ -154,6 +154,9 @@ void Bridge::handle_event(const Event& event) {
     last_probe_time_ = runtime::read_boot_clock();
     stream_->set_call(call_id_);
     dialog_.accept_call();
+    forward_hold();
+  } else if (event.kind == EventKind::call_held) {
+    dialog_.set_hold(event.is_held);
   } else if (event.kind == EventKind::call_ended) {
     dialog_.end_call(to_sip_status(event.reason));
     release_line(to_string(event.reason));
@@ -171,8 +174,18 @@ void Bridge::end_call(int status, const std::string& reason) {
   release_line(reason);
 }
 
-void Bridge::handle_media(const MediaSettings& settings, bool /*is_held*/) {
+void Bridge::handle_media(const MediaSettings& settings, bool is_held) {
   stream_->apply_settings(settings);
+  is_held_by_user_agent_ = is_held;
+  forward_hold();
+}
+
+void Bridge::forward_hold() {
+  if (stage_ == Stage::connected && has_forwarded_hold_ != is_held_by_user_agent_) {
+    has_forwarded_hold_ = is_held_by_user_agent_;
+    context_.session.submit_command(
+        {.kind = CommandKind::set_hold, .call_id = call_id_, .is_held = has_forwarded_hold_});
+  }
 }
 
 void Bridge::handle_answer() {

@@ -57,6 +57,7 @@ class Bridge final : public std::enable_shared_from_this<Bridge>, private Dialog
   void dial_user();
   void handle_dial_reply(const Reply& reply);
   void handle_answer_reply(const Reply& reply);
+  void forward_hold();
   void release_line(std::string_view cause);
 
   const Context context_;
@@ -69,6 +70,8 @@ class Bridge final : public std::enable_shared_from_this<Bridge>, private Dialog
   TimePoint sign_in_deadline_;
   TimePoint last_probe_time_;
   Stage stage_ = Stage::awaiting_session;
+  bool is_held_by_user_agent_ = false;
+  bool has_forwarded_hold_ = false;
 };
 
 }  // namespace cedarline::sip

@@ -138,11 +138,11 @@ def test_outcomes_of_a_call_to_sip(network: Network) -> None:
     phone = UserAgent(network, "ann")
     # As from behind a NAT, the Contact is not the address that the phone is reached at.
     assert phone.register(Contact=f"<sip:ann@{phone.ip}:9>").status == 200
-    for status, reason in ((603, "rejected"), (486, "rejected")):
+    for status in (603, 486):
         call_id = bob.run_command("call", user="ann")["call_id"]
         phone.respond(phone.wait_for_message("INVITE"), status)
         phone.wait_for_message("ACK")
-        bob.wait_for_event("call_ended", call_id=call_id, reason=reason)
+        bob.wait_for_event("call_ended", call_id=call_id, reason="rejected")
 
     bob.run_command("update_profile", display_name='Böb" <sip:x>\\')
     call_id = bob.run_command("call", user="ann")["call_id"]
@@ -169,6 +169,42 @@ def test_outcomes_of_a_call_to_sip(network: Network) -> None:
     phone.accept_request("BYE")
     bob.wait_for_event("call_ended", call_id=call_id, reason="remote_hung_up")
     assert gateway.process.wait(30) == 0
+
+
+def test_hold_is_forwarded_both_ways(network: Network, tmp_path: Path) -> None:
+    write_phone_input(tmp_path / "phone.wav", 8000, 1)
+    gateway = Gateway(network, format_phone("ann") + format_phone("amy"))
+    bob = start_callee(network, "bob")
+    baresip = Baresip(gateway, "ann", "PCMU/8000/1", tmp_path / "phone.wav")
+    baresip.wait_for_event("REGISTER_OK")
+    call_id = bob.run_command("call", user="ann")["call_id"]
+    baresip.wait_for_event("CALL_INCOMING")
+    baresip.run_command("accept")
+    baresip.wait_for_event("CALL_ESTABLISHED")
+    for command, is_held in (("hold", True), ("resume", False)):
+        baresip.run_command(command)
+        bob.wait_for_event("call_held", call_id=call_id, held=is_held)
+    wait_for_audio(bob)
+    bob.run_command("hang_up", call_id=call_id)
+
+    phone = UserAgent(network, "amy")
+    phone.dial("bob")
+    call_id, _ = answer_dial(phone, bob)
+    bob.run_command("set_hold", call_id=call_id, held=True)
+    # The two ends' re-INVITEs cross, so the gateway repeats its own.
+    crossed_invite = phone.wait_for_message("INVITE")
+    assert phone.run_request("INVITE", phone.format_sdp()).status == 491
+    phone.respond(crossed_invite, 491)
+    phone.wait_for_message("ACK")
+    assert "a=sendonly" in phone.accept_request("INVITE", phone.format_sdp("inactive")).body
+    # The gateway has applied the answer before it reads another request.
+    assert phone.run_request("OPTIONS").status == 200
+    list(receive_datagrams(phone.rtp_socket, 0.2))
+    assert not list(receive_datagrams(phone.rtp_socket, 0.2))
+    bob.run_command("set_hold", call_id=call_id, held=False)
+    assert "a=sendrecv" in phone.accept_request("INVITE", phone.format_sdp()).body
+    assert phone.rtp_socket.recv(1500)
+    assert len(bob.list_events("call_held")) == 2
 
 
 def test_presence_follows_the_registration(network: Network) -> None:
@@ -279,6 +315,10 @@ def test_trunks_use_their_lines_within_the_limits(network: Network) -> None:
     phone = UserAgent(network, "amy")
     phone.dial("bob")
     assert "503 Gateway Call Limit" in phone.wait_for_final_response("INVITE").start_line
+    assert phone.register().status == 200
+    dan = start_callee(network, "dan")
+    call_id = dan.run_command("call", user="amy")["call_id"]
+    dan.wait_for_event("call_ended", call_id=call_id, reason="rejected")
 
 
 def test_media_is_exchanged_only_with_the_phone(network: Network) -> None:
