@@ -49,6 +49,11 @@ void add_load_import_command(CLI::App& app) {
       ->check(CLI::Range(1.0, 500.0))
       ->excludes(scenario_option)
       ->capture_default_str();
+  const auto user_count = std::make_shared<std::uint32_t>(UINT32_MAX);
+  command
+      .add_option("--users", *user_count,
+                  "Hash only the passwords that this many users of `load` need, on all instances")
+      ->excludes(scenario_option);
   command.callback([=] {
     if (!scenario_option->empty()) {
       *scenario = harness::load_scenario(*scenario_file, {});
@@ -56,17 +61,36 @@ void add_load_import_command(CLI::App& app) {
       throw CLI::RequiredError("--accounts or --scenario");
     }
     const harness::Population population(*scenario);
+    const harness::Permutation order = harness::get_account_order(scenario->population.accounts);
     std::atomic<std::uint64_t> contact_count = 0;
     directory::import_accounts(std::vector<std::filesystem::path>(configs->begin(), configs->end()),
                                scenario->population.accounts, [&](std::uint64_t index) {
                                  auto account = harness::make_imported_account(
-                                     population, crypto::get_sodium_suite(), index);
+                                     population, crypto::get_sodium_suite(), index,
+                                     order.map_backward(index) < *user_count);
                                  contact_count += account.contacts.size();
                                  return account;
                                });
     fmt::print("Imported {} accounts with {} contacts.\n", scenario->population.accounts,
                contact_count.load());
   });
+}
+
+void add_pool_options(CLI::App& command, harness::LoadOptions& options) {
+  command.add_option("--supernodes", options.supernode_count,
+                     "How many of the users act as supernodes and witnesses, each with a socket");
+  command.add_option("--candidates", options.candidate_count,
+                     "How many of the users report as candidates");
+  command
+      .add_option_function<std::string>(
+          "--supernode-ip",
+          [&options](const std::string& ip) {
+            options.source_ip = parse_address(ip + ":1").value_or(Address{}).ip;
+          },
+          "The supernodes' local IP")
+      ->check(CLI::ValidIPV4);
+  command.add_option("--supernode-ports", options.supernode_ports,
+                     "The first and last port that supernodes take before ephemeral ones");
 }
 
 void add_load_command(CLI::App& app) {
@@ -89,12 +113,19 @@ void add_load_command(CLI::App& app) {
   add_rate_option("--writes", options->writes_per_second, "Contact changes per second");
   add_rate_option("--permits", options->permits_per_second, "Ring permits per second");
   add_rate_option("--list-reads", options->list_reads_per_second, "Whole lists read per second");
+  add_rate_option("--session-reads", options->session_reads_per_second,
+                  "Location queries per second");
+  add_pool_options(command, *options);
   command.add_option("--password-share", options->password_share, "The other sign-ins are resumes")
       ->check(CLI::Range(0.0, 1.0));
   command.add_option("--zipf", options->zipf_exponent, "The skew of writes and permits")
       ->check(CLI::Range(0.0, 2.0));
   add_seconds_option(command, "--seconds", options->duration, "The duration of the measurement");
   add_seconds_option(command, "--interval-seconds", options->interval, "The reporting interval");
+  add_seconds_option(command, "--enrolment-seconds", options->enrolment_duration_max,
+                     "Users that have not signed in by then take no part");
+  command.add_option("--read-back-share", options->read_back_share, "Of the sessions")
+      ->check(CLI::Range(0.0, 1.0));
   command.add_option("--threads", options->thread_count, "Threads that generate the load")
       ->check(CLI::Range(1, 64));
   command.add_option("--instances", options->instance_count, "Generators that share the directory")

@@ -55,7 +55,8 @@ Duration LatencyHistogram::get_quantile(double quantile) const {
 
 const char* get_kind_name(OperationKind kind) {
   constexpr std::array<const char*, operation_kind_count> names{
-      "resume", "password_sign_in", "contact_write", "permit", "list_read", "session_read"};
+      "resume",    "password_sign_in", "contact_write", "permit",
+      "list_read", "session_read",     "role_report"};
   return names[to_underlying(kind)];
 }
 
@@ -77,6 +78,8 @@ void LoadStatistics::merge_from(const LoadStatistics& other) {
   lag_.merge_from(other.lag_);
   add_write_gap(other.write_gap_max_);
   skipped_count_ += other.skipped_count_;
+  notice_count_ += other.notice_count_;
+  directive_count_ += other.directive_count_;
 }
 
 std::uint64_t LoadStatistics::count_operations(OperationOutcome outcome) const {
@@ -94,6 +97,8 @@ nlohmann::json LoadStatistics::to_json() const {
                       {"generator_lag_ms", format_quantiles(lag_)},
                       {"successes_by_end_interval", success_counts_},
                       {"skipped", skipped_count_},
+                      {"takeover_notices", notice_count_},
+                      {"witness_directives", directive_count_},
                       {"write_gap_max_ms", write_gap_max_ / 1ms}};
   for (std::size_t index = 0; index < operation_kind_count; ++index) {
     const auto [succeeded, refused, timed_out, wrong] = kinds_[index].counts;

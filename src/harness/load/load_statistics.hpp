@@ -35,8 +35,9 @@ enum class OperationKind : std::uint8_t {
   permit,
   list_read,
   session_read,
+  role_report,
 };
-inline constexpr std::size_t operation_kind_count = 6;
+inline constexpr std::size_t operation_kind_count = 7;
 const char* get_kind_name(OperationKind kind);
 
 enum class OperationOutcome : std::uint8_t {
@@ -58,6 +59,9 @@ class LoadStatistics {
   void count_success(std::int64_t interval_index) { ++success_counts_[interval_index]; }
   /// For an arrival that found no idle user.
   void count_skipped_arrival() { ++skipped_count_; }
+  /// These two are for what an emulated supernode has answered.
+  void count_notice() { ++notice_count_; }
+  void count_directive() { ++directive_count_; }
   void merge_from(const LoadStatistics& other);
 
   std::uint64_t count_operations(OperationOutcome outcome) const;
@@ -75,6 +79,8 @@ class LoadStatistics {
   LatencyHistogram lag_;
   Duration write_gap_max_{};
   std::uint64_t skipped_count_ = 0;
+  std::uint64_t notice_count_ = 0;
+  std::uint64_t directive_count_ = 0;
 };
 
 }  // namespace cedarline::harness

@@ -22,13 +22,16 @@ constexpr Duration closed_loop_timeout = 60s;
 /// A generator that has fallen behind must still read its sockets.
 constexpr int arrivals_per_tick_max = 512;
 constexpr int user_draws_max = 64;
+constexpr std::uint64_t activity_slot_count = std::uint64_t{1} << 40;
 constexpr std::uint64_t logged_wrong_answers_max = 10;
 
-std::vector<LoadUser> create_users(const LoadOptions& options, std::uint32_t thread_index) {
-  const Permutation accounts(options.account_count, 0);
+std::vector<LoadUser> create_users(const LoadOptions& options, std::uint32_t thread_index,
+                                   std::uint32_t first_rank, std::uint32_t end_rank) {
+  const Permutation accounts = get_account_order(options.account_count);
   std::vector<LoadUser> users;
-  users.reserve(options.user_count / options.thread_count + 1);
-  for (std::uint64_t rank = thread_index; rank < options.user_count; rank += options.thread_count) {
+  users.reserve((end_rank - first_rank) / options.thread_count + 1);
+  for (std::uint64_t rank = first_rank + thread_index; rank < end_rank;
+       rank += options.thread_count) {
     const auto index = static_cast<UserIndex>(
         accounts.map_forward(rank * options.instance_count + options.instance_index));
     if (!options.concurrent_population ||
@@ -44,11 +47,13 @@ std::vector<LoadUser> create_users(const LoadOptions& options, std::uint32_t thr
 
 }  // namespace
 
-LoadWorker::LoadWorker(const LoadOptions& options, std::uint32_t thread_index)
+LoadWorker::LoadWorker(const LoadOptions& options, std::uint32_t thread_index,
+                       std::uint32_t first_rank, std::uint32_t end_rank)
     : options_(options),
+      thread_index_(thread_index),
       random_(crypto::SecureRandom()()),
-      users_(create_users(options, thread_index)),
-      activity_(users_.size(), std::uint64_t{1} << 40, options.zipf_exponent),
+      users_(create_users(options, thread_index, first_rank, end_rank)),
+      activity_(users_.size(), activity_slot_count, options.zipf_exponent),
       requests_(loop_, options.network.replicas, random_),
       clients_(options, loop_, random_),
       operations_(options, requests_, clients_, random_,
@@ -79,8 +84,9 @@ void LoadWorker::run_ticks(const std::function<bool(TimePoint)>& tick) {
   loop_.run();
 }
 
-LoadStatistics LoadWorker::run_closed_loop(
-    OperationKind kind, const std::function<bool(const LoadUser&)>& is_selected) {
+LoadStatistics LoadWorker::run_closed_loop(OperationKind kind,
+                                           const std::function<bool(const LoadUser&)>& is_selected,
+                                           TimePoint deadline) {
   std::deque<LoadUser*> queue;
   for (LoadUser& user : users_) {
     if (is_selected(user)) {
@@ -107,7 +113,7 @@ LoadStatistics LoadWorker::run_closed_loop(
       throw std::runtime_error(fmt::format("the directory has served no {} for {} s",
                                            get_kind_name(kind), to_seconds(closed_loop_timeout)));
     }
-    for (; !queue.empty() && requests_.size() < concurrency; queue.pop_front()) {
+    for (; !queue.empty() && now < deadline && requests_.size() < concurrency; queue.pop_front()) {
       operations_.start_operation({.kind = kind, .user = queue.front(), .scheduled_time = now});
     }
     return requests_.size() > 0;
@@ -116,8 +122,14 @@ LoadStatistics LoadWorker::run_closed_loop(
 }
 
 LoadStatistics LoadWorker::enrol_users() {
-  LoadStatistics statistics =
-      run_closed_loop(OperationKind::password_sign_in, [](const LoadUser&) { return true; });
+  LoadStatistics statistics = run_closed_loop(
+      OperationKind::password_sign_in, [](const LoadUser&) { return true; },
+      runtime::read_boot_clock() + options_.enrolment_duration_max);
+  std::erase_if(users_, [](const LoadUser& user) { return user.session.id == 0; });
+  if (users_.empty()) {
+    throw std::runtime_error("no user of a thread has signed in within --enrolment-seconds");
+  }
+  activity_ = ZipfPartition(users_.size(), activity_slot_count, options_.zipf_exponent);
   operations_.use_fresh_exchange_keys();
   return statistics;
 }
@@ -127,20 +139,34 @@ LoadStatistics LoadWorker::read_back_writes() {
   LoadStatistics statistics = run_closed_loop(
       OperationKind::password_sign_in,
       [](const LoadUser& user) { return user.known_contacts != 0 && user.session.id == 0; });
-  statistics.merge_from(run_closed_loop(OperationKind::session_read,
-                                        [](const LoadUser& user) { return user.session.id != 0; }));
+  statistics.merge_from(run_closed_loop(OperationKind::session_read, [this](const LoadUser& user) {
+    return user.session.id != 0 && random_.draw_bernoulli(options_.read_back_share);
+  }));
   statistics.merge_from(run_closed_loop(OperationKind::list_read, [](const LoadUser& user) {
     return user.known_contacts != 0 && user.session.id != 0;
   }));
   return statistics;
 }
 
+void LoadWorker::create_pool() {
+  const std::size_t supernode_count =
+      (options_.supernode_count - thread_index_ - 1) / options_.thread_count + 1;
+  pool_.emplace(options_, thread_index_, users_, std::min(supernode_count, users_.size()), loop_,
+                requests_, random_);
+}
+
+void LoadWorker::run_pool(const std::function<bool(TimePoint, EmulatedPool&)>& tick) {
+  run_ticks([&](TimePoint now) { return tick(now, *pool_); });
+}
+
 void LoadWorker::offer_load(TimePoint start_time, const IntervalSink& sink) {
   // In the order of OperationKind.
   const std::array rates{options_.sign_ins_per_second * (1 - options_.password_share),
                          options_.sign_ins_per_second * options_.password_share,
-                         options_.writes_per_second, options_.permits_per_second,
-                         options_.list_reads_per_second};
+                         options_.writes_per_second,
+                         options_.permits_per_second,
+                         options_.list_reads_per_second,
+                         options_.session_reads_per_second};
   std::discrete_distribution<int> kinds(rates.begin(), rates.end());
   const double mean_gap_seconds = options_.thread_count / std::reduce(rates.begin(), rates.end());
   const TimePoint end_time = start_time + options_.duration;

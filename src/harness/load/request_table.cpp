@@ -15,6 +15,7 @@ RequestTable::RequestTable(runtime::EventLoop& loop, std::vector<Address> replic
 void RequestTable::send_request(LoadRequest request) {
   const std::uint64_t id = next_id_ += nonces_per_request;
   Entry& entry = entries_[id] = {.request = std::move(request)};
+  entry.cookie = entry.request.cookie != nullptr ? *entry.request.cookie : 0;
   transmit_request(id, entry, entry.request.route);
   timers_[0].emplace_back(runtime::read_boot_clock() + retransmission_gaps[0], id);
 }
@@ -26,8 +27,9 @@ void RequestTable::transmit_request(std::uint64_t id, Entry& entry, std::size_t 
       suite_, request.key, {id + entry.transmission_count++, entry.cookie, request.token},
       request.plaintext);
   datagram.pad_to(directory::reply_overhead + request.reply_size_max);
-  sockets_.get_socket(request.route)
-      .send({replicas_[entry.last_replica_index], Protocol::udp}, datagram.get_view());
+  Transport& socket =
+      request.socket != nullptr ? *request.socket : sockets_.get_socket(request.route);
+  socket.send({replicas_[entry.last_replica_index], Protocol::udp}, datagram.get_view());
 }
 
 void RequestTable::retransmit_requests(TimePoint now) {
@@ -88,6 +90,9 @@ void RequestTable::finish_request(std::uint64_t id, OperationOutcome outcome, By
   const Entry& entry = node.mapped();
   answered_route_ = entry.request.route - entry.request.route % LoadSockets::routes_per_socket +
                     entry.last_replica_index;
+  if (entry.request.cookie != nullptr) {
+    *entry.request.cookie = entry.cookie;
+  }
   entry.request.handle_answer(outcome, plaintext);
 }
 

@@ -19,6 +19,10 @@ struct LoadRequest {
   directory::AdmissionToken token;
   /// Selects the socket and the first replica.
   std::uint32_t route = 0;
+  /// If set, it replaces the socket of `route`. Its owner calls RequestTable::handle_datagram.
+  Transport* socket = nullptr;
+  /// If set, it keeps the sender's latest cookie between requests.
+  std::uint64_t* cookie = nullptr;
   TimePoint deadline;
   /// `plaintext` is set only if the outcome is `succeeded`.
   std::function<void(OperationOutcome outcome, ByteView plaintext)> handle_answer;
@@ -38,6 +42,7 @@ class RequestTable {
   std::uint32_t get_answered_route() const { return answered_route_; }
   /// To be called about once a millisecond.
   void retransmit_requests(TimePoint now);
+  void handle_datagram(TimePoint now, ByteView datagram);
   std::size_t size() const { return entries_.size(); }
 
  private:
@@ -56,7 +61,6 @@ class RequestTable {
   };
 
   void transmit_request(std::uint64_t id, Entry& entry, std::size_t replica_number);
-  void handle_datagram(TimePoint now, ByteView datagram);
   void finish_request(std::uint64_t id, OperationOutcome outcome, ByteView plaintext = {});
 
   const crypto::Suite& suite_ = crypto::get_sodium_suite();

@@ -56,6 +56,7 @@ void accept_grant(LoadUser& user, const directory::SignInGrant& grant) {
   }
   user.session = grant.session;
   user.epoch = grant.epoch;
+  user.supernodes = directory::encode_hint(grant.supernodes);
   user.write_sequence = 0;
   user.list_version = grant.list_version;
   user.epoch_uncertainty = 0;
@@ -75,7 +76,17 @@ std::uint64_t derive_resume_token(const crypto::Suite& suite, UserId user) {
   return directory::derive_resume_token(suite, user, device_key, 0);
 }
 
+std::uint64_t get_installation_id(const LoadUser& user) { return hash_integers(user.id); }
+
 }  // namespace
+
+LoadRequest build_session_request(const LoadUser& user, proto::SessionRequest& request) {
+  request.set_epoch(to_underlying(user.epoch));
+  return {.key = {directory::DatagramType::session_request,
+                  directory::CredentialId{user.id, user.session.id}, user.session.secret},
+          .plaintext = wire::serialize_message(request),
+          .reply_size_max = directory::get_reply_size_max(request)};
+}
 
 UserOperations::UserOperations(const LoadOptions& options, RequestTable& requests,
                                ClientPool& clients, Random& random, Observer observer)
@@ -109,6 +120,9 @@ void UserOperations::start_operation(Operation operation) {
       break;
     case OperationKind::session_read:
       read_session(operation);
+      break;
+    case OperationKind::role_report:
+      CEDARLINE_CHECK(false);  // EmulatedPool sends these.
   }
 }
 
@@ -156,13 +170,7 @@ void UserOperations::handle_plaintext(const Operation& operation, ByteView plain
 
 void UserOperations::send_session_request(const Operation& operation, proto::SessionRequest request,
                                           ResponseHandler handle_response) {
-  const LoadUser& user = *operation.user;
-  request.set_epoch(to_underlying(user.epoch));
-  send_request(operation,
-               {.key = {directory::DatagramType::session_request,
-                        directory::CredentialId{user.id, user.session.id}, user.session.secret},
-                .plaintext = wire::serialize_message(request),
-                .reply_size_max = directory::get_reply_size_max(request)},
+  send_request(operation, build_session_request(*operation.user, request),
                [handle_response = std::move(handle_response)](ByteView body) {
                  return handle_response(parse_response(body));
                });
@@ -170,12 +178,14 @@ void UserOperations::send_session_request(const Operation& operation, proto::Ses
 
 void UserOperations::send_resume(const Operation& operation) {
   LoadUser& user = *operation.user;
-  const directory::ResumeRequest request{
-      .resume_token = derive_resume_token(suite_, user.id),
-      .counter = ++user.resume_counter,
-      .login_epoch = get_login_epoch(user.epoch),
-      .keys = draw_session_keys(),
-      .device_key = random_.draw_bytes<sizeof(crypto::PublicKey)>()};
+  directory::ResumeRequest request{.resume_token = derive_resume_token(suite_, user.id),
+                                   .counter = ++user.resume_counter,
+                                   .login_epoch = get_login_epoch(user.epoch),
+                                   .keys = draw_session_keys(),
+                                   .device_key = random_.draw_bytes<sizeof(crypto::PublicKey)>(),
+                                   .installation_id = get_installation_id(user)};
+  std::ranges::transform(directory::decode_hint(user.supernodes),
+                         request.proposed_supernodes.begin(), &Address::to_integer);
   send_sign_in(operation,
                {.key = {directory::DatagramType::resume_request,
                         directory::CredentialId{user.id, user.device.id}, user.device.secret},
@@ -214,6 +224,7 @@ void UserOperations::send_password(const Operation& operation, const directory::
   const directory::PasswordProof proof =
       suite_.hash_password(input.password, input.salt, cheap_password_cost);
   request.mutable_sign_in()->set_resume_token(derive_resume_token(suite_, user.id));
+  request.mutable_sign_in()->set_installation_id(get_installation_id(user));
   const directory::SessionPublicKeys keys = draw_session_keys();
   request.mutable_sign_in()->set_proof(proof.data(), proof.size());
   request.mutable_sign_in()->set_public_keys(&keys, sizeof(keys));

@@ -6,6 +6,7 @@
 #include "harness/load/load_options.hpp"
 #include "harness/load/request_table.hpp"
 #include "harness/workload/population.hpp"
+#include "protocol/directory/location_hint.hpp"
 #include "protocol/directory/session_request.hpp"
 
 namespace cedarline::harness {
@@ -24,12 +25,16 @@ struct LoadUser {
   /// By how much unacknowledged operations may have raised the login epoch and `list_version`.
   std::uint32_t epoch_uncertainty = 0;
   std::uint32_t list_version_uncertainty = 0;
+  /// The first supernodes of the last grant, which a resume proposes.
+  directory::LocationHint supernodes{};
   bool has_read_list = false;
   /// One bit for each contact that the user adds and removes.
   std::uint8_t known_contacts = 0;
   std::uint8_t listed_contacts = 0;
   bool is_busy = false;
 };
+
+LoadRequest build_session_request(const LoadUser& user, directory::proto::SessionRequest& request);
 
 struct Operation {
   OperationKind kind{};

@@ -1,12 +1,10 @@
 #include "supernode/election/role_reporter.hpp"
 
+#include "supernode/election/report_intervals.hpp"
+
 namespace cedarline::supernode {
 namespace {
 
-/// The directory hands out a dead supernode until its report expires.
-constexpr Duration supernode_report_interval = 4s;
-constexpr Duration candidate_report_interval = 60s;
-constexpr Duration client_report_interval = 30min;
 constexpr Duration sample_interval = 1s;
 constexpr Duration listing_lifetime = 15s;
 /// A sample with fewer partners, apart from the requester, lists every eligible peer that does not
