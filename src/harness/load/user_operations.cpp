@@ -12,6 +12,8 @@ namespace {
 namespace proto = directory::proto;
 
 constexpr unsigned written_contact_count = 8;
+/// A saturated replica takes concurrent requests with one key for copies, and drops all but one.
+constexpr std::size_t reused_password_key_count = 4096;
 
 class WrongAnswer : public std::runtime_error {
  public:
@@ -96,8 +98,7 @@ UserOperations::UserOperations(const LoadOptions& options, RequestTable& request
       random_(random),
       observer_(std::move(observer)),
       popularity_(options.account_count - written_contact_count, std::uint64_t{1} << 40,
-                  options.zipf_exponent),
-      shared_password_key_(create_password_key()) {}
+                  options.zipf_exponent) {}
 
 void UserOperations::start_operation(Operation operation) {
   operation.route = requests_.allocate_route();
@@ -194,8 +195,7 @@ void UserOperations::send_resume(const Operation& operation) {
 }
 
 void UserOperations::request_challenge(const Operation& operation) {
-  const directory::RequestKey key =
-      shared_password_key_ ? *shared_password_key_ : create_password_key();
+  const directory::RequestKey key = take_password_key();
   proto::PasswordRequest request;
   request.set_user_name(format_user_name(operation.user->index));
   request.mutable_get_challenge();
@@ -364,6 +364,18 @@ void UserOperations::read_session(const Operation& operation) {
     check_range("epoch", response.epoch(), to_underlying(user.epoch));
     return true;
   });
+}
+
+directory::RequestKey UserOperations::take_password_key() {
+  if (!reuses_password_keys_) {
+    return create_password_key();
+  }
+  if (password_keys_.size() < reused_password_key_count) {
+    return password_keys_.emplace_back(create_password_key());
+  }
+  password_keys_.push_back(password_keys_.front());
+  password_keys_.pop_front();
+  return password_keys_.back();
 }
 
 directory::RequestKey UserOperations::create_password_key() {

@@ -57,8 +57,8 @@ class UserOperations {
 
   void start_operation(Operation operation);
 
-  /// Until this call, password sign-ins share one ephemeral key, which shortens the enrolment.
-  void use_fresh_exchange_keys() { shared_password_key_.reset(); }
+  /// Until this call, password sign-ins reuse ephemeral keys, which shortens the enrolment.
+  void use_fresh_exchange_keys() { reuses_password_keys_ = false; }
 
  private:
   /// Returns whether the operation is complete, or throws WrongAnswer.
@@ -86,6 +86,7 @@ class UserOperations {
   void read_page(const Operation& operation, std::uint32_t offset, std::uint8_t found_contacts);
   void read_session(const Operation& operation);
 
+  directory::RequestKey take_password_key();
   directory::RequestKey create_password_key();
   directory::SessionPublicKeys draw_session_keys();
   bool verify_certificate(const crypto::Certificate& certificate);
@@ -98,7 +99,9 @@ class UserOperations {
   Random& random_;
   Observer observer_;
   ZipfPartition popularity_;
-  std::optional<directory::RequestKey> shared_password_key_;
+  bool reuses_password_keys_ = true;
+  /// The least recently used is first.
+  std::deque<directory::RequestKey> password_keys_;
   /// A direct-mapped cache. The root is a hash over the certificate's salt too.
   std::array<std::pair<crypto::MerkleNode, crypto::Signature>, 256> verified_roots_{};
 };
