@@ -89,6 +89,7 @@ class WholePeer final : public Node,
   std::vector<Event> events;
   std::map<CommandId, Reply> replies;
   std::map<CommandId, TimePoint> reply_times;
+  int reattach_attempt_count = 0;
   bool has_route = true;
   Duration hashing_duration = 1ms;
   DiskFault disk_fault = DiskFault::none;
@@ -179,7 +180,11 @@ class WholePeer final : public Node,
   }
   void handle_event(const Event& event) override { events.push_back(event); }
   void handle_audio(CallId /*call_id*/, std::uint32_t /*sequence*/, ByteView /*frame*/) override {}
-  void handle_trace(const overlay::Trace& /*trace*/) override {}
+  void handle_trace(const overlay::Trace& trace) override {
+    const auto* attempt = std::get_if<overlay::DirectoryAttemptStarted>(&trace);
+    reattach_attempt_count +=
+        attempt != nullptr && attempt->kind == overlay::AttemptKind::reattach ? 1 : 0;
+  }
 
   DirectoryCluster& cluster_;
   SeededRandom random_;

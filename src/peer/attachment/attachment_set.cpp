@@ -109,11 +109,15 @@ bool AttachmentSet::can_spare(const Attachment& entry) const {
          (!is_hinted(entry) || count_entries(is_hinted) > 1);
 }
 
+bool AttachmentSet::is_in_stored_hint(const Attachment& entry) const {
+  return !is_hint_proposed && absl::c_linear_search(location_hint, entry.address);
+}
+
 bool AttachmentSet::is_locatable(TimePoint now, const Attachment& entry) const {
   return !entry.is_leaving() && !entry.is_overdue &&
          ((entry.is_confirmed() &&
            std::max(entry.attach_time, publication_time) <= now - index_convergence_time) ||
-          absl::c_linear_search(location_hint, entry.address));
+          is_in_stored_hint(entry));
 }
 
 std::size_t AttachmentSet::count_locatable_entries(TimePoint now) const {

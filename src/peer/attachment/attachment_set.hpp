@@ -99,6 +99,7 @@ class AttachmentSet {
   /// Returns whether the set is complete, and `entry` is not its only one in the location hint.
   bool can_spare(const Attachment& entry) const;
 
+  bool is_in_stored_hint(const Attachment& entry) const;
   /// Returns whether `entry` is usable, and a caller learns it from the index or the location hint.
   bool is_locatable(TimePoint now, const Attachment& entry) const;
   std::size_t count_locatable_entries(TimePoint now) const;
@@ -110,6 +111,8 @@ class AttachmentSet {
 
   /// What the directory tells callers.
   overlay::AddressList location_hint;
+  /// The resume has yet to make `location_hint` the directory's.
+  bool is_hint_proposed = false;
   /// From when the session has a presence record. A restored one has none until it is confirmed.
   TimePoint publication_time = no_deadline;
 

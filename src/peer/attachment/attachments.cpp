@@ -133,6 +133,11 @@ void Attachments::start_session(TimePoint now) {
   cache_.add_supernodes(now, previous);
   cache_.add_supernodes(now, session->supernodes);
   directory_fallback_.start_session(now, session->supernodes);
+  // If the link comes up late, the client returns to these, and its hint needs no update.
+  if (session->confirmation == overlay::Confirmation::none) {
+    entries_.location_hint = cache_.get_first_supernodes();
+    entries_.is_hint_proposed = true;
+  }
   update_attachments(now);
 }
 

@@ -64,6 +64,7 @@ void DirectoryFallback::set_location_hint(overlay::AddressList held,
     }
   }
   attachments_.location_hint = std::move(held);
+  attachments_.is_hint_proposed = false;
   failure_count_ = 0;
 }
 
@@ -153,7 +154,7 @@ void DirectoryFallback::update_requests(TimePoint now) {
   }
   // While supernodes keep failing, the index may answer too late for a takeover's notice.
   const auto is_hinted = [this](const Attachment& entry) {
-    return entry.is_healthy() && absl::c_linear_search(attachments_.location_hint, entry.address);
+    return entry.is_healthy() && attachments_.is_in_stored_hint(entry);
   };
   // A lookup in the index takes a round trip more than a hint, and would make a distant ring late.
   const bool relies_on_index = failure_count_ < attachments_max &&

@@ -400,6 +400,11 @@ void Session::fetch_supernodes(TimePoint now, const overlay::AddressList& attach
     timers_.schedule_failure(now, std::move(callback), make_wait_timeout_error("the sign-in"));
     return;
   }
+  // The grant names supernodes, and no other request would be answered before it.
+  if (attachments.empty() && !is_session_reported() && sign_in_.is_resume_cut_off()) {
+    timers_.schedule_failure(now, std::move(callback), make_wait_timeout_error("the sign-in"));
+    return;
+  }
   proto::SessionRequest request;
   proto::SupernodeRequest& operation = *request.mutable_get_supernodes();
   for (const Address& attachment : attachments) {

@@ -57,6 +57,11 @@ class SignIn {
     return progress_ && progress_->unanswered_attempt_count == 0 &&
            (!progress_->is_attempt_open || client_.get_refusal_time() != TimePoint::min());
   }
+  /// Returns whether neither a replica nor a supernode answers the resume's probes.
+  bool is_resume_cut_off() const {
+    return is_resuming() && progress_->connectivity_probe &&
+           progress_->connectivity_probe->is_disconnected();
+  }
   /// Returns whether a resume may have committed without this device's knowledge.
   bool is_resume_unsettled() const {
     return is_resuming() && (progress_->is_attempt_open || progress_->unanswered_attempt_count > 0);
