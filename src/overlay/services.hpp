@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <map>
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -64,6 +65,8 @@ enum class Confirmation : std::uint8_t {
   directory,  ///< It has granted the sign-in or the resume.
 };
 
+struct ContactList;
+
 struct SessionInfo {
   std::string user_name;
   crypto::Ticket ticket;
@@ -86,6 +89,8 @@ struct SessionInfo {
   bool may_have_blocks = true;
   /// At the grant.
   bool has_unread_inbox = false;
+  /// Those that a password sign-in has read. Kept as long as `supernodes`.
+  std::shared_ptr<const ContactList> lists;
 };
 
 struct RoleReport {

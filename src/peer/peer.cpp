@@ -77,6 +77,10 @@ struct Peer::Components final : overlay::Listener,
         inbox(context, session),
         telemetry(context, session, *this),
         commands(context, session, *this) {
+    session.require_lists([this](const directory::SignInGrant& grant) {
+      return presence.has_lists(grant.certificate.claims.user, grant.list_version,
+                                grant.epoch_floor);
+    });
     if (own_config) {
       network_updater = std::make_unique<NetworkUpdater>(
           context, session, attachments, own_config->network, initial_config.network.signing_key);

@@ -4,6 +4,7 @@
 #include "crypto/user_name.hpp"
 #include "directory/core/contact_queries.hpp"
 #include "directory/core/inbox_requests.hpp"
+#include "directory/core/list_pages.hpp"
 #include "directory/core/revocation.hpp"
 
 namespace cedarline::directory {
@@ -34,10 +35,6 @@ bool is_write_unapplied(const SessionRow& row, const Request& request) {
   }
   return row.follows_session(Epoch{request.epoch()}) &&
          row.previous_write_sequence != static_cast<std::uint8_t>(request.sequence());
-}
-
-bool is_first_page(const proto::PageRequest& page) {
-  return page.offset() == 0 && !page.is_block_list();
 }
 
 PasswordVerifier derive_deletion_verifier(const crypto::Suite& suite, const Request& request) {
@@ -234,13 +231,14 @@ proto::Command SessionService::build_command(TimePoint now,
       break;
     case Request::kGetPage:
       // Every copy has the same effect, once for each floor, and the owner reads under each floor.
-      if (is_first_page(request.get_page()) && has_outdated_offset(pending.session.user)) {
+      if (is_first_page(request.get_page()) &&
+          has_outdated_offset(context_, pending.session.user)) {
         command.mutable_raise_version_offset();
       }
       break;
     case Request::kReplacePresenceKey: {
       const auto lock = context_.state.lock_for_reading();
-      if (const auto salt = find_new_presence_salt(pending.session.user)) {
+      if (const auto salt = find_new_presence_salt(context_, pending.session.user)) {
         command.set_replace_presence_salt(*salt);
       } else {
         // It uses up the sequence number.
@@ -288,29 +286,6 @@ proto::Command SessionService::build_command(TimePoint now,
   }
   build_inbox_command(request, context_.host, command);
   return command;
-}
-
-std::optional<std::uint64_t> SessionService::find_new_presence_salt(UserId user) const {
-  const DirectoryKeys& keys = context_.authority.get_keys();
-  // No key has been retired yet, or the holder of an old one could still fetch the new presence
-  // key.
-  if (keys.network_serial == 0 || keys.generations.size() > 1) {
-    return std::nullopt;
-  }
-  const std::uint64_t salt = context_.authority.derive_presence_salt(keys.generations[0], user);
-  const auto lists = context_.state.get_accounts().find_page(user, {});
-  return lists && lists->owner.presence_salt != salt ? std::optional(salt) : std::nullopt;
-}
-
-bool SessionService::has_outdated_offset(UserId user) const {
-  const VersionOffsets& offsets = context_.state.get_version_offsets();
-  if (offsets.minimum == offsets.latest) {
-    return false;
-  }
-  const auto lock = context_.state.lock_for_reading();
-  const auto lists = context_.state.get_accounts().find_page(user, {});
-  // This replica may not have applied the account's creation yet.
-  return !lists || lists->owner.version_offset < offsets.latest;
 }
 
 proto::VerifierChange SessionService::build_verifier_change(
@@ -475,13 +450,7 @@ SessionService::Outcome SessionService::evaluate_request(TimePoint now,
       return require_account(load_lists().get_change_results(request.change_lists()))
           .map(add_position);
     case Request::kGetPage:
-      return require_account(load_lists().get_page(request.get_page()))
-          .map(add_position)
-          .map([&](proto::Response page) {
-            page.set_has_retired_presence_key(is_first_page(request.get_page()) &&
-                                              find_new_presence_salt(row.user));
-            return page;
-          });
+      return require_account(read_list_page(context_, row.user, request.get_page()));
     case Request::kGetAccess:
       return require_account(
           load_lists().get_access(UserId{request.get_access()}, request.access_key_version()));

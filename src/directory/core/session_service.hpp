@@ -35,10 +35,6 @@ class SessionService {
   GuessStatus charge_guess(TimePoint now, const PendingSessionRequest& pending);
   /// The operation is not set for a read.
   proto::Command build_command(TimePoint now, const PendingSessionRequest& pending) const;
-  /// Returns the salt that the account should have instead of its own, if any. The caller holds the
-  /// lock for reading.
-  std::optional<std::uint64_t> find_new_presence_salt(UserId user) const;
-  bool has_outdated_offset(UserId user) const;
   proto::VerifierChange build_verifier_change(const proto::PasswordChange& change) const;
 
   void answer_restored_request(TimePoint now, const PendingSessionRequest& pending,

@@ -4,6 +4,7 @@
 #include "directory/core/certificate_release.hpp"
 #include "directory/core/fence_gate.hpp"
 #include "directory/core/key_renewal.hpp"
+#include "directory/core/list_pages.hpp"
 #include "directory/core/login_order.hpp"
 
 namespace cedarline::directory {
@@ -436,6 +437,9 @@ void SignInService::send_grants(std::span<const GrantedSignIn> granted) {
     extend_sample(grant.supernodes, sign_in->supernodes);
     if (const auto id = sign_in->new_device_id) {
       grant.device = {*id, context_.authority.derive_device_secret(generation, {row.user, *id})};
+      if (sign_in->requester.answer_size_max >= envelope_size_max) {
+        grant.first_list_page = encode_granted_page(context_, row.user);
+      }
     }
     // A resume reads no account, unless a device that missed the choice would reveal its user.
     if (grant.device || grant.chosen_presence == Presence::invisible) {

@@ -43,7 +43,7 @@ class ClientPool::Client final : private Transport, private peer::SignIn::Owner 
                  drops_},
         device_store_(context_),
         directory_client_(context_, [](std::size_t) { return std::vector<Address>(); }),
-        sign_in_(context_, directory_client_, device_store_, *this) {}
+        sign_in_(context_, directory_client_, device_store_, timers_, *this) {}
 
   ~Client() override {
     for (const std::uint64_t nonce : nonces_) {
@@ -80,7 +80,8 @@ class ClientPool::Client final : private Transport, private peer::SignIn::Owner 
     pool_.clients_by_nonce_[nonces_.back()] = this;
     pool_.sockets_->get_socket(id_).send(destination, datagram);
   }
-  void handle_grant(TimePoint /*now*/, const directory::SignInGrant& grant) override {
+  void handle_grant(TimePoint /*now*/, const directory::SignInGrant& grant,
+                    const std::shared_ptr<const overlay::ContactList>& /*lists*/) override {
     callback_(&grant);
   }
   void handle_final_refusal(TimePoint /*now*/, ErrorCode /*code*/, bool /*was_resume*/) override {
@@ -98,6 +99,8 @@ class ClientPool::Client final : private Transport, private peer::SignIn::Owner 
   overlay::Context context_;
   peer::DeviceStore device_store_;
   peer::DirectoryClient directory_client_;
+  /// Stays empty, because these sign-ins read no lists.
+  peer::TimerQueue timers_;
   peer::SignIn sign_in_;
 };
 

@@ -79,6 +79,13 @@ void ListSynchronizer::start_session(TimePoint now, const overlay::SessionInfo& 
   }
 }
 
+void ListSynchronizer::adopt_granted_lists(TimePoint now, const overlay::SessionInfo& session) {
+  if (session.lists) {
+    list_read_time_ = no_deadline;
+    handle_list(now, *session.lists);
+  }
+}
+
 // The sums of two different floors and their versions can be equal.
 bool ListSynchronizer::has_granted_lists(const overlay::SessionInfo& session) const {
   const ContactTable::Header& header = book_.get_header();

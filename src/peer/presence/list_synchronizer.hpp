@@ -23,6 +23,8 @@ class ListSynchronizer {
 
   /// A restored session uses the cached lists, which only this device has changed since its login.
   void start_session(TimePoint now, const overlay::SessionInfo& session);
+  /// Follows start_session. Does nothing unless the sign-in has read the lists.
+  void adopt_granted_lists(TimePoint now, const overlay::SessionInfo& session);
   /// For a restored session.
   void handle_grant(TimePoint now, const overlay::SessionInfo& session);
   /// The stored lists of a restored session lack a block. It has no presence until they are read.

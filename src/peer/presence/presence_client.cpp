@@ -52,6 +52,14 @@ void PresenceClient::set_call_policy(TimePoint now, CommandId id, CallPolicy pol
       std::string(directory::strangers_name));
 }
 
+bool PresenceClient::has_lists(UserId user, std::uint32_t list_version,
+                               std::uint32_t epoch_floor) const {
+  const auto table = book_.load_table(user);
+  return table && table->get_blocked_users() && table->get_unconfirmed_changes().empty() &&
+         table->get_header().list_version == list_version &&
+         table->get_header().epoch_floor >= epoch_floor;
+}
+
 bool PresenceClient::has_confirmed_session() const {
   const overlay::SessionInfo* session = directory_.get_session();
   return session != nullptr && session->confirmation != overlay::Confirmation::none;
@@ -232,6 +240,8 @@ void PresenceClient::handle_change(TimePoint now, overlay::Change change) {
     synchronizer_.schedule_key_check(now);
     if (session->confirmation != overlay::Confirmation::none) {
       start_publication(now, *session);
+      // After the choice of the presence, for which the stored lists may hold `invisible`.
+      synchronizer_.adopt_granted_lists(now, *session);
     } else {
       load_device_presence(*session);
       attachments_.set_invisible(now, is_invisible());

@@ -41,6 +41,8 @@ class PresenceClient final : public overlay::Component,
                  overlay::Callback<overlay::Location> callback) override;
   void set_call_party(TimePoint now, std::optional<UserId> user) override;
 
+  /// Returns whether the device holds the lists of `user` at that version.
+  bool has_lists(UserId user, std::uint32_t list_version, std::uint32_t epoch_floor) const;
   std::uint32_t get_list_version() const { return book_.get_header().list_version; }
   bool may_be_blocked(UserId user) const override;
   bool is_known_stranger(UserId user) const override {

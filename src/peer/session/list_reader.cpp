@@ -117,6 +117,12 @@ void ListReader::start_read(TimePoint now, TimePoint deadline, DirectoryResponse
   request_pages(now);
 }
 
+void ListReader::continue_read(TimePoint now, proto::Response first_page, TimePoint deadline,
+                               DirectoryResponseCallback callback) {
+  read_ = std::make_shared<Read>(Read{deadline, std::move(callback), {}, 1});
+  handle_page(now, 0, std::move(first_page));
+}
+
 void ListReader::handle_changes(const proto::ListChanges& changes, const proto::Response* result) {
   if (page_set_) {
     page_set_->move_pages_to_prefixes();

@@ -17,6 +17,9 @@ class ListReader {
 
   /// One read is open at a time. `callback` may destroy the reader.
   void start_read(TimePoint now, TimePoint deadline, DirectoryResponseCallback callback);
+  /// The same for a caller that has the first page. `callback` may be called from within this call.
+  void continue_read(TimePoint now, directory::proto::Response first_page, TimePoint deadline,
+                     DirectoryResponseCallback callback);
   /// Discards the callback, as the destructor does.
   void cancel_read() { read_.reset(); }
   /// For each write of the lists that was or may have been applied, between two reads. `result` is

@@ -42,7 +42,7 @@ Session::Session(overlay::Context& context, DirectoryClient::SupernodeSampler sa
     : context_(context),
       device_store_(context),
       client_(context, std::move(sample_supernodes)),
-      sign_in_(context, client_, device_store_, *this),
+      sign_in_(context, client_, device_store_, timers_, *this),
       queue_(*this, timers_, context.random) {
   client_.prefer_replica(device_store_.get_replica_choice());
 }
@@ -240,7 +240,8 @@ void Session::report_sign_in(TimePoint now) const {
       {.kind = EventKind::signed_in, .user = get_user_name(), .epoch = active_->get_id().epoch});
 }
 
-void Session::start_granted_session(TimePoint now, const directory::SignInGrant& grant) {
+void Session::start_granted_session(TimePoint now, const directory::SignInGrant& grant,
+                                    const std::shared_ptr<const overlay::ContactList>& lists) {
   // A repeated sign-in can be granted the same session, whose numbers must not start again.
   const std::uint32_t presence_sequence = active_ ? active_->presence_sequence : 0;
   if (active_ && active_->info.user_name == get_user_name()) {
@@ -256,13 +257,15 @@ void Session::start_granted_session(TimePoint now, const directory::SignInGrant&
                     describe_grant(grant, sign_ticket(grant.epoch, grant.login_tag)),
                     grant.supernode_count});
   active_->presence_sequence = presence_sequence;
+  active_->info.lists = lists;
   context_.links.set_ticket(&active_->info.ticket);
   plan_renewal(now);
   report_sign_in(now);
   context_.broadcast.handle_change(now, Change::signed_in);
 }
 
-void Session::handle_grant(TimePoint now, const directory::SignInGrant& grant) {
+void Session::handle_grant(TimePoint now, const directory::SignInGrant& grant,
+                           const std::shared_ptr<const overlay::ContactList>& lists) {
   may_restore_session_ = false;
   if (!grant.device) {
     context_.observer.handle_trace(overlay::ResumeGranted{});
@@ -278,10 +281,11 @@ void Session::handle_grant(TimePoint now, const directory::SignInGrant& grant) {
       active_->info.ticket.certificate.claims == grant.certificate.claims) {
     continue_restored_session(now, grant);
   } else {
-    start_granted_session(now, grant);
+    start_granted_session(now, grant, lists);
   }
   if (active_) {
     active_->info.supernodes = std::vector<Address>();
+    active_->info.lists.reset();
   }
   if (const auto newer_session = std::exchange(newer_session_, nullptr)) {
     handle_session_seen(now, newer_session->session);

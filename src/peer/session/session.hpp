@@ -26,6 +26,8 @@ class Session final : public overlay::Component,
   /// `command.user` is normalized.
   void handle_command(TimePoint now, CommandId id, const Command& command);
 
+  void require_lists(SignIn::ListCheck has_lists) { sign_in_.require_lists(std::move(has_lists)); }
+
   /// Takes the datagrams of wire::Family::directory.
   void handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram);
 
@@ -211,12 +213,14 @@ class Session final : public overlay::Component,
   /// Replaces `renewal_`, after a change of the session or of the network configuration.
   void plan_renewal(TimePoint now);
   void handle_renewal(TimePoint now, const KeyRenewal::Outcome& outcome);
-  void handle_grant(TimePoint now, const directory::SignInGrant& grant) override;
+  void handle_grant(TimePoint now, const directory::SignInGrant& grant,
+                    const std::shared_ptr<const overlay::ContactList>& lists) override;
   void handle_final_refusal(TimePoint now, ErrorCode code, bool was_resume) override;
   void handle_outdated_version(TimePoint now) override;
   overlay::SessionInfo describe_grant(const directory::SignInGrant& grant,
                                       const crypto::Ticket& ticket) const;
-  void start_granted_session(TimePoint now, const directory::SignInGrant& grant);
+  void start_granted_session(TimePoint now, const directory::SignInGrant& grant,
+                             const std::shared_ptr<const overlay::ContactList>& lists);
   void report_sign_in(TimePoint now) const;
   bool is_active(const link::SessionId& id) const { return active_ && active_->get_id() == id; }
 

@@ -4,6 +4,7 @@
 #include "base/backoff.hpp"
 #include "crypto/user_name.hpp"
 #include "peer/session/errors.hpp"
+#include "peer/session/list_conversion.hpp"
 #include "peer/session/session.hpp"
 #include "peer/session/state_location.hpp"
 #include "protocol/directory/session_request.hpp"
@@ -65,39 +66,8 @@ overlay::SeenSession convert_session(UserId user, const proto::Response& respons
           response.is_resumed() ? crypto::LoginTag::resume : crypto::LoginTag::unknown};
 }
 
-overlay::PresenceKey convert_presence_key(const proto::Access& access) {
-  return {access.presence_key_version(),
-          wire::Reader(as_byte_view(access.presence_key())).read<crypto::ShortKey>()};
-}
-
-overlay::ContactAccess convert_access(UserId user, const proto::Access& access,
-                                      std::uint32_t epoch_floor) {
-  overlay::ContactAccess converted{
-      .user = user, .list_version = access.list_version(), .epoch_floor = epoch_floor};
-  if (!access.presence_key().empty()) {
-    converted.presence_key = convert_presence_key(access);
-  }
-  return converted;
-}
-
 const proto::Access& get_first_contact(const proto::Response& response) {
   return response.contacts().empty() ? proto::Access::default_instance() : response.contacts(0);
-}
-
-overlay::ContactList convert_lists(TimePoint /*now*/, const proto::Response& response) {
-  overlay::ContactList list{
-      .list_version = response.own_access().list_version(),
-      .own_presence_key = convert_presence_key(response.own_access()),
-      .blocked_users = {response.blocked_names().begin(), response.blocked_names().end()},
-      .epoch_floor = response.epoch_floor(),
-      .log_position = response.log_position(),
-      .has_retired_presence_key = response.has_retired_presence_key()};
-  for (const proto::Access& access : response.contacts()) {
-    list.contacts.push_back(
-        {access.user_name(),
-         convert_access(crypto::derive_user_id(access.user_name()), access, list.epoch_floor)});
-  }
-  return list;
 }
 
 Result<overlay::ListChangeResult> convert_list_change(CommandKind kind, UserId target,

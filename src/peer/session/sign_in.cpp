@@ -45,6 +45,8 @@ constexpr int uncertain_challenge_count_max = 8;
 /// An older grant, as after a suspend, is validated: a newer login may have followed it, and the
 /// supernodes may have lost that notice before this session's first attachment.
 constexpr Duration unvalidated_grant_age_max = 3s;
+/// A read of the lists that had less time does not show a silent directory, and has no back-off.
+constexpr Duration list_silence_min = 1500ms;
 
 bool is_final(ErrorCode code) {
   return code == ErrorCode::wrong_password || code == ErrorCode::unknown_user ||
@@ -410,7 +412,8 @@ void SignIn::send_password_step(TimePoint now) {
     record_sent_date(now);
     const auto nearest_index = std::exchange(progress_->nearest_replica_index, std::nullopt);
     send_request(now, {.plaintext = wire::serialize_message(request),
-                       .reply_size_max = directory::grant_reply_size_max,
+                       .reply_size_max = has_lists_ ? directory::reply_plaintext_size_max
+                                                    : directory::grant_reply_size_max,
                        .first_replica_index = nearest_index,
                        .is_rtt_current =
                            nearest_index && now < progress_->command_time + probe_rtt_lifetime});
@@ -552,10 +555,10 @@ std::optional<ErrorCode> SignIn::accept_grant(TimePoint now, const DirectoryAnsw
   }
   const Grant grant{*parsed, now - answer.round_trip,
                     progress_->challenge ? progress_->challenge->generation() + 1 : 0};
-  if (grant.device) {
-    device_store_.commit_provisional_record(
-        now, progress_->user_name, progress_->timer + overlay::storage_grace,
-        await_commit([this, grant](TimePoint now) { store_final_grant(now, grant); }));
+  if (grant.device && has_lists_ && !has_lists_(grant)) {
+    read_lists(now, grant);
+  } else if (grant.device) {
+    store_provisional_record(now, grant);
   } else if (!fail_expired_attempt(now)) {
     DeviceRecord record = device_store_.get_record();
     // The directory may have answered an earlier request, which asked for no replacement.
@@ -570,6 +573,32 @@ std::optional<ErrorCode> SignIn::accept_grant(TimePoint now, const DirectoryAnsw
     finish_sign_in(now, grant);
   }
   return std::nullopt;
+}
+
+// A read that times out is like a lost grant: the retry is granted the same session.
+void SignIn::read_lists(TimePoint now, const Grant& grant) {
+  progress_->is_committing = true;
+  progress_->list_reader = std::make_shared<GrantListReader>(client_, timers_, grant);
+  progress_->list_reader->start_read(
+      now, grant.first_list_page, progress_->timer,
+      [this, grant = grant, grant_time = now](
+          TimePoint now, const Result<std::shared_ptr<const overlay::ContactList>>& lists) mutable {
+        progress_->is_committing = false;
+        progress_->list_reader.reset();
+        if (lists) {
+          grant.lists = *lists;
+          store_provisional_record(now, grant);
+        } else {
+          fail_attempt(now, {ErrorCode::unavailable,
+                             now < grant_time + list_silence_min ? Duration(1ms) : Duration{}});
+        }
+      });
+}
+
+void SignIn::store_provisional_record(TimePoint now, const Grant& grant) {
+  device_store_.commit_provisional_record(
+      now, progress_->user_name, progress_->timer + overlay::storage_grace,
+      await_commit([this, grant](TimePoint now) { store_final_grant(now, grant); }));
 }
 
 // After a suspend, a newer login may have replaced the session. The retry finds out.
@@ -614,7 +643,7 @@ void SignIn::finish_final_grant(TimePoint now) {
 void SignIn::finish_sign_in(TimePoint now, const Grant& grant) {
   const std::optional<CommandId> command = progress_->command;
   progress_.reset();
-  owner_.handle_grant(now, grant);
+  owner_.handle_grant(now, grant, grant.lists);
   if (now - grant.request_time > unvalidated_grant_age_max) {
     context_.broadcast.handle_notice_holders_lost(now, /*is_hint_update_pending=*/false);
   }

@@ -8,6 +8,7 @@
 #include "peer/session/connectivity_probe.hpp"
 #include "peer/session/device_store.hpp"
 #include "peer/session/directory_client.hpp"
+#include "peer/session/grant_list_reader.hpp"
 #include "peer/session/password_proofs.hpp"
 #include "peer/session/token_upload.hpp"
 #include "protocol/directory/messages.pb.h"
@@ -23,7 +24,9 @@ class SignIn {
    public:
     virtual ~Owner() = default;
     /// The DeviceStore holds the device that was granted the session.
-    virtual void handle_grant(TimePoint now, const directory::SignInGrant& grant) = 0;
+    /// `lists` is null unless the sign-in has read them.
+    virtual void handle_grant(TimePoint now, const directory::SignInGrant& grant,
+                              const std::shared_ptr<const overlay::ContactList>& lists) = 0;
     virtual void handle_final_refusal(TimePoint now, ErrorCode code, bool was_resume) = 0;
     /// The operator's minimum version refuses the resume, which is retried.
     virtual void handle_outdated_version(TimePoint /*now*/) {}
@@ -37,9 +40,19 @@ class SignIn {
     virtual void complete_resume_request(directory::ResumeRequest& /*request*/) const {}
   };
 
+  /// Returns whether the device holds the lists that `grant` names.
+  using ListCheck = std::function<bool(const directory::SignInGrant& grant)>;
+
   SignIn(overlay::Context& context, DirectoryClient& client, DeviceStore& device_store,
-         Owner& owner)
-      : context_(context), client_(client), device_store_(device_store), owner_(owner) {}
+         TimerQueue& timers, Owner& owner)
+      : context_(context),
+        client_(client),
+        device_store_(device_store),
+        timers_(timers),
+        owner_(owner) {}
+
+  /// From then on, a password sign-in succeeds only together with the lists that the device lacks.
+  void require_lists(ListCheck has_lists) { has_lists_ = std::move(has_lists); }
 
   /// Each cancels the sign-in in progress, or completes it if that is too late. A resume requires
   /// a stored device. That of a restored session `keeps_counter`.
@@ -98,6 +111,7 @@ class SignIn {
     TimePoint request_time;
     /// As in DeviceRecord.
     std::uint32_t login_generation = 0;
+    std::shared_ptr<const overlay::ContactList> lists;
   };
 
   struct Progress {
@@ -120,7 +134,7 @@ class SignIn {
     bool is_challenge_void = false;
     bool is_attempt_open = false;
     bool is_stalled = false;
-    /// The open attempt waits for the disk, whose commit has the attempt's deadline.
+    /// The open attempt waits for the disk or for the lists, which have the attempt's deadline.
     bool is_committing = false;
     /// The open attempt's deadline, or the start of the next attempt.
     TimePoint timer;
@@ -144,6 +158,7 @@ class SignIn {
     std::optional<directory::proto::Challenge> challenge;
     /// From the first challenge on.
     std::optional<crypto::LoginTag> login_tag;
+    std::shared_ptr<GrantListReader> list_reader;
     /// Set while the record is being written, when the sign-in can no longer fail.
     std::shared_ptr<const Grant> final_grant;
 
@@ -189,6 +204,8 @@ class SignIn {
   std::optional<ErrorCode> accept_grant(TimePoint now, const DirectoryAnswer& answer);
   /// Fails the attempt, and returns true, if its deadline passed during a suspend.
   bool fail_expired_attempt(TimePoint now);
+  void read_lists(TimePoint now, const Grant& grant);
+  void store_provisional_record(TimePoint now, const Grant& grant);
   void store_final_grant(TimePoint now, const Grant& grant);
   /// Does nothing without Progress::final_grant.
   void finish_final_grant(TimePoint now);
@@ -206,7 +223,9 @@ class SignIn {
   overlay::Context& context_;
   DirectoryClient& client_;
   DeviceStore& device_store_;
+  TimerQueue& timers_;
   Owner& owner_;
+  ListCheck has_lists_;
   /// Shared only so that a callback can detect a cancellation.
   std::shared_ptr<Progress> progress_;
   Lazy<std::vector<SentDate>> sent_dates_;

@@ -56,6 +56,9 @@ void write_grant(wire::Writer& writer, const SignInGrant& grant) {
   }
   if (grant.device) {
     writer.write(*grant.device);
+    if (writer.size() + grant.first_list_page.size() <= reply_plaintext_size_max) {
+      writer.write_bytes(grant.first_list_page);
+    }
   }
 }
 
@@ -83,6 +86,7 @@ std::optional<SignInGrant> parse_grant(ByteView body) {
   }
   if (reader.get_remaining_size() > 0) {
     grant.device = reader.read<Credential>();
+    grant.first_list_page = to_bytes(reader.read_remaining());
   }
   return reader.is_complete() ? std::optional(grant) : std::nullopt;
 }

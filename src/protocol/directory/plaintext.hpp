@@ -87,8 +87,12 @@ struct SignInGrant {
   bool has_unread_inbox = false;
   /// If not, a device can ring through witnesses before it has read its lists.
   bool has_blocked_users = true;
+  /// The encoded reply to the first get_page. Only with `device`, and only if the request was
+  /// padded for the largest reply and the page fits.
+  Bytes first_list_page;
 };
 
+/// Without SignInGrant::first_list_page.
 inline constexpr std::size_t grant_reply_size_max =
     5 + crypto::certificate_size_max + 2 * sizeof(Credential) + 5 * sizeof(std::uint32_t) +
     2 * sizeof(Epoch) + sample_size_max * wire::address_size;

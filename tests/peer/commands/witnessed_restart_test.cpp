@@ -143,13 +143,17 @@ TEST_F(RolledBackBlockTest, BlockedContactSeesNoPresence) {
   block_and_roll_back();
   expect_no_ring_without_the_directory();
   EXPECT_EQ(ann->count_events(EventKind::signed_in), 2);
+  // The presence from before the block may stay shown for half of the bound.
+  ASSERT_EQ(get_outcome(ann->run_command({.kind = set_presence, .presence = Presence::away})), ok);
+  network.run_for(presence_lag_max / 4);
   EXPECT_EQ(get_shown_presence(), Presence::offline);
+  EXPECT_EQ(std::ranges::count(bob->events, Presence::away, &Event::presence), 0);
 
   cluster.restart_replicas();
   network.run_for(40s);
   ASSERT_EQ(get_outcome(ann->run_command({unblock_user, "bob"})), ok);
   network.run_for(presence_lag_max);
-  EXPECT_EQ(get_shown_presence(), Presence::online);
+  EXPECT_EQ(get_shown_presence(), Presence::away);
 }
 
 TEST_F(RolledBackBlockTest, BlockedCallerDoesNotRingWhileAListChangeWaitsForTheResume) {
@@ -197,36 +201,129 @@ TEST_F(WitnessedRestartTest, DeviceWithABlockRingsForOtherCallers) {
 }
 
 /// The directory fails between the grant of a new device and its first read of the lists.
-class SessionWithoutListsTest : public WitnessedRestartTest {
+/// `user` signs in on a new device, and the directory fails at once. bob is the only mutual
+/// contact.
+class SignInBeforeOutageTest : public WitnessedRestartTest {
  protected:
+  void import_contacts(std::size_t contact_count) {
+    directory::ImportedAccount account{.name = user, .contacts = {crypto::derive_user_id("bob")}};
+    while (account.contacts.size() < contact_count) {
+      const std::string name = "filler" + std::to_string(account.contacts.size());
+      const auto [key, value] = directory::encode_imported_account({.name = name});
+      for (auto& replica : cluster.replicas) {
+        replica.store.put_value(key, value);
+      }
+      account.contacts.push_back(crypto::derive_user_id(name));
+    }
+    std::ranges::sort(account.contacts);
+    cluster.import_account(account, password);
+    ASSERT_EQ(get_outcome(bob->run_command({add_contact, user})), ok);
+    network.run_for(presence_lag_max);
+  }
+
   WholePeer& add_device_before_outage() {
-    WholePeer& device = add_user("ann");
+    WholePeer& device = add_user(user);
     kill_replicas();
     network.run_for(presence_lag_max);
-    EXPECT_FALSE(device.records.contains(overlay::StateKey::contacts));
     return device;
   }
+
+  void block_caller() {
+    WholePeer& device = add_user(user);
+    ASSERT_EQ(get_outcome(device.run_command({block_user, "bob"})), ok);
+    device.kill_process();
+  }
+
+  void expect_mutual_presence(const WholePeer& device) const {
+    EXPECT_TRUE(std::ranges::any_of(bob->events, [this](const Event& event) {
+      return event.kind == EventKind::presence_changed && event.user == user &&
+             event.presence == Presence::online;
+    }));
+    EXPECT_EQ(device.count_events(EventKind::presence_changed), 1);
+  }
+
+  const std::string user = "erin";
 };
 
-TEST_F(SessionWithoutListsTest, RingsIfItsUserHasBlockedNobody) {
-  add_device_before_outage();
-  EXPECT_EQ(get_outcome(bob->run_command({call, "ann"})), ok);
+class AwaitedListsTest : public SignInBeforeOutageTest,
+                         public testing::WithParamInterface<std::size_t> {};
+
+TEST_P(AwaitedListsTest, DeviceRingsAndSeesAndShowsPresence) {
+  import_contacts(GetParam());
+  expect_mutual_presence(add_device_before_outage());
+  EXPECT_EQ(get_outcome(bob->run_command({call, user})), ok);
 }
 
-TEST_F(SessionWithoutListsTest, DoesNotRingForABlockedCaller) {
-  ann->start_process();
-  ASSERT_EQ(get_outcome(ann->run_command({block_user, "bob"})), ok);
-  ann->kill_process();
+INSTANTIATE_TEST_SUITE_P(ContactCounts, AwaitedListsTest, testing::Values(1, 50, 2304));
+
+TEST_F(SignInBeforeOutageTest, SignInWhoseListsDoNotArriveIsRefusedAndRetried) {
+  import_contacts(50);
+  WholePeer& device = add_peer();
+  // Only the grant and the pages are that large.
+  int large_reply_count = 0;
+  network.filter = [&](const Packet& packet) {
+    return packet.destination.address != device.host.address ||
+           std::ranges::count(cluster.config.network.replicas, packet.source) == 0 ||
+           packet.datagram.size() < 300 || ++large_reply_count == 1;
+  };
+  const CommandId id = device.submit_command(make_sign_in(user));
+  ASSERT_TRUE(network.run_until([&] { return large_reply_count > 1; }, reply_deadline));
+  kill_replicas();
+  ASSERT_TRUE(network.run_until([&] { return device.replies.contains(id); }, reply_deadline));
+  EXPECT_EQ(get_outcome(device.replies.at(id)), ErrorCode::unavailable);
+  EXPECT_FALSE(device.get_status().is_signed_in);
+
+  network.filter = nullptr;
+  cluster.restart_replicas();
+  ASSERT_TRUE(wait_until_signed_in(device, 1min));
+  EXPECT_EQ(get_login_epoch(device.get_status().epoch), 1);
+  network.run_for(10s);
+  expect_mutual_presence(device);
+}
+
+TEST_F(SignInBeforeOutageTest, BlockedContactNeitherRingsNorSeesPresence) {
+  import_contacts(1);
+  block_caller();
+  network.run_for(presence_lag_max);
+  bob->events.clear();
   const WholePeer& device = add_device_before_outage();
-  EXPECT_NE(get_outcome(bob->run_command({call, "ann"})), ok);
+  EXPECT_EQ(bob->count_events(EventKind::presence_changed), 0);
+  EXPECT_NE(get_outcome(bob->run_command({call, user})), ok);
+  EXPECT_EQ(device.count_events(EventKind::ringing), 0);
+}
+
+TEST_F(SignInBeforeOutageTest, InvisibleUserStaysHidden) {
+  import_contacts(1);
+  WholePeer& previous = add_user(user);
+  ASSERT_EQ(
+      get_outcome(previous.run_command({.kind = set_presence, .presence = Presence::invisible})),
+      ok);
+  network.run_for(presence_lag_max);
+  previous.kill_process();
+  bob->events.clear();
+  add_device_before_outage();
+  EXPECT_EQ(bob->count_events(EventKind::presence_changed), 0);
+}
+
+TEST_F(SignInBeforeOutageTest, DeviceWithoutItsLongListsRingsIfItsUserHasBlockedNobody) {
+  import_contacts(contacts_max);
+  EXPECT_FALSE(add_device_before_outage().records.contains(overlay::StateKey::contacts));
+  EXPECT_EQ(get_outcome(bob->run_command({call, user})), ok);
+}
+
+TEST_F(SignInBeforeOutageTest, DeviceWithoutItsLongListsDoesNotRingForABlockedCaller) {
+  import_contacts(contacts_max);
+  block_caller();
+  const WholePeer& device = add_device_before_outage();
+  EXPECT_FALSE(device.records.contains(overlay::StateKey::contacts));
+  EXPECT_NE(get_outcome(bob->run_command({call, user})), ok);
   EXPECT_EQ(device.count_events(EventKind::ringing), 0);
 }
 
 // journal/bugs/session-without-lists.md
-TEST_F(SessionWithoutListsTest, ExpectedFailureSeesAndShowsPresence) {
-  const WholePeer& device = add_device_before_outage();
-  EXPECT_EQ(get_shown_presence(), Presence::online);
-  EXPECT_EQ(device.count_events(EventKind::presence_changed), 1);
+TEST_F(SignInBeforeOutageTest, ExpectedFailureDeviceWithoutItsLongListsSeesAndShowsPresence) {
+  import_contacts(contacts_max);
+  expect_mutual_presence(add_device_before_outage());
 }
 
 TEST_F(WitnessedRestartTest, FormerContactDoesNotRingAnInvisibleUser) {

@@ -45,8 +45,10 @@ TEST_F(DirectoryOutageTest, KeyThatOneUserRequestedDoesNotReachTheNextUserOfTheD
   ASSERT_FALSE(ann->run_command({remove_contact, "eve"}).error);
   bool is_key_requested = false;
   network.filter = [&](Packet& packet) {
+    // The request has a ticket, and uses a link if bob has one to that supernode.
     is_key_requested |= packet.source == bob->host.address &&
-                        wire::parse_header(packet.datagram)->family == wire::Family::relay;
+                        !cluster.is_replica(packet.destination.address) &&
+                        packet.datagram.size() > 400;
     packet.extra_delay = is_key_requested && packet.source == ann->host.address ? 2s : 0s;
     return is_key_requested || !cluster.is_replica(packet.destination.address);
   };
