@@ -41,6 +41,8 @@ Checking the rosters before the session row would save three cache misses of a r
 
 ## Distance left
 
+The benchmark that the manual reported after these changes alternated 9480b31a with 234cfce.
+
 A resume is at 2.2 times its roofline of 11 µs, and a password sign-in at 2.8 times 61. Both targets are missed. What stands in the way:
 
 - The log costs about 0.4 core at 15 ms ticks, whatever the load. That is most of a ringing call. Permits from a leader lease would avoid it, and need a new safety model.
