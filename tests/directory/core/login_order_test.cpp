@@ -261,6 +261,35 @@ TEST_F(LoginOrderTest, OlderLoginLosesAlthoughItsFirstChallengesAreAllLate) {
   expect_newer_login_wins();
 }
 
+// No measured round trip exceeds twice the delay, or an attempt's timeout.
+TEST(DelayedLoginTest, NewerLoginWinsIfTheTwoAreFurtherApartThanAnyRoundTrip) {
+  for (std::uint64_t seed = 1; seed <= 200; ++seed) {
+    const Duration delay_max = std::array<Duration, 4>{300ms, 750ms, 1500ms, 6s}[seed % 4];
+    DirectoryWorld world;
+    SessionDevice& older = world.add_device();
+    SessionDevice& newer = world.add_device();
+    SeededRandom random(seed);
+    world.network.filter = [&](Packet& packet) {
+      const auto has_end = [&](const SessionDevice& device) {
+        return packet.source == device.host.address ||
+               packet.destination.address == device.host.address;
+      };
+      if (has_end(older) || (has_end(newer) && seed % 3 == 0)) {
+        packet.extra_delay = random.draw_duration({}, delay_max);
+      }
+      return true;
+    };
+    older.start_command(world.make_sign_in("ann"));
+    world.network.run_for(std::min(2 * delay_max, command_timeout) + 100ms);
+    newer.start_command(world.make_sign_in("ann"));
+    world.network.run_for(1min);
+    world.network.filter = nullptr;
+    world.network.run_for(1min);
+    EXPECT_TRUE(world.can_ring(newer)) << "seed " << seed;
+    EXPECT_FALSE(world.can_ring(older)) << "seed " << seed;
+  }
+}
+
 TEST_F(LoginOrderTest, NewerLoginWinsAlthoughItsPathStaysTooSlowToProveThat) {
   ASSERT_FALSE(older.run_command(sign_in).error);
   delay_requests(newer, 1500ms);
