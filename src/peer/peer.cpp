@@ -138,6 +138,12 @@ struct Peer::Components final : overlay::Listener,
       session.set_attachments(attachments.get_attachments());
     }
     visit_components([&](overlay::Component& component) { component.handle_change(now, change); });
+    // A device that cannot resume would never hear that the account has been deleted.
+    using enum overlay::Change;
+    if ((change == signed_out || change == superseded || change == started) &&
+        session.get_user_name().empty()) {
+      presence.erase_lists();
+    }
   }
 
   void handle_call_party_changed(TimePoint now, std::optional<UserId> user) override {

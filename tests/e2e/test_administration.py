@@ -127,7 +127,6 @@ def test_sign_out_voids_a_token_of_a_service_whose_clock_is_ahead(
     assert peer.try_command("sign_in", user="kay", token=token).get("error") == "invalid_token"
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/revocation-leftovers.md")
 def test_operators_deletion_erases_the_devices_lists(network: Network, admin: Admin) -> None:
     peer = start_user(network, "lea")
     create_account(peer, "max")

@@ -52,6 +52,12 @@ void PresenceClient::set_call_policy(TimePoint now, CommandId id, CallPolicy pol
       std::string(directory::strangers_name));
 }
 
+void PresenceClient::erase_lists() {
+  for (const auto key : {overlay::StateKey::contacts, overlay::StateKey::display_names}) {
+    context_.state_store.queue_record(key, {});
+  }
+}
+
 bool PresenceClient::has_lists(UserId user, std::uint32_t list_version,
                                std::uint32_t epoch_floor) const {
   const auto table = book_.load_table(user);

@@ -28,6 +28,8 @@ class PresenceClient final : public overlay::Component,
   /// Takes the choice of a sign_in command, which applies if that login succeeds.
   void set_initial_presence(std::optional<Presence> presence) { initial_presence_ = presence; }
 
+  /// Erases the stored lists and display names. Requires that there is no session.
+  void erase_lists();
   /// See ChosenPresence::erase_choice.
   void erase_chosen_presence(TimePoint store_time) { chosen_presence_.erase_choice(store_time); }
 

@@ -200,7 +200,6 @@ TEST_F(WitnessedRestartTest, DeviceWithABlockRingsForOtherCallers) {
   EXPECT_EQ(get_outcome(bob->run_command({call, "ann"})), ok);
 }
 
-/// The directory fails between the grant of a new device and its first read of the lists.
 /// `user` signs in on a new device, and the directory fails at once. bob is the only mutual
 /// contact.
 class SignInBeforeOutageTest : public WitnessedRestartTest {
@@ -307,7 +306,7 @@ TEST_F(SignInBeforeOutageTest, InvisibleUserStaysHidden) {
 
 TEST_F(SignInBeforeOutageTest, DeviceWithoutItsLongListsRingsIfItsUserHasBlockedNobody) {
   import_contacts(contacts_max);
-  EXPECT_FALSE(add_device_before_outage().records.contains(overlay::StateKey::contacts));
+  EXPECT_TRUE(add_device_before_outage().records[overlay::StateKey::contacts].empty());
   EXPECT_EQ(get_outcome(bob->run_command({call, user})), ok);
 }
 
@@ -315,7 +314,7 @@ TEST_F(SignInBeforeOutageTest, DeviceWithoutItsLongListsDoesNotRingForABlockedCa
   import_contacts(contacts_max);
   block_caller();
   const WholePeer& device = add_device_before_outage();
-  EXPECT_FALSE(device.records.contains(overlay::StateKey::contacts));
+  EXPECT_TRUE(device.records.at(overlay::StateKey::contacts).empty());
   EXPECT_NE(get_outcome(bob->run_command({call, user})), ok);
   EXPECT_EQ(device.count_events(EventKind::ringing), 0);
 }
