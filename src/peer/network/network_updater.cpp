@@ -1,6 +1,7 @@
 #include "peer/network/network_updater.hpp"
 
 #include "link/link_table.hpp"
+#include "migration/peer/state_records.hpp"
 #include "protocol/directory/history_request.hpp"
 #include "protocol/network/signed_history.hpp"
 #include "protocol/network/signed_network.hpp"
@@ -10,7 +11,6 @@ namespace {
 
 using directory::DatagramType;
 
-/// Version 1 has no signed history.
 constexpr std::uint8_t record_version = 2;
 constexpr Rate request_rate{.units_per_second = 2, .burst_units = 3};
 /// A poll tries each replica in turn, and a few replicas repeatedly, until one answers.
@@ -35,12 +35,12 @@ std::unique_ptr<overlay::PeerConfig> load_updatable_config(
   auto copy = std::make_unique<overlay::PeerConfig>(config);
   const Bytes record =
       environment.state_store.load_record(overlay::StateKey::network).value_or(Bytes());
-  wire::Reader reader(record);
-  if (const auto version = reader.read<std::uint8_t>(); version == 1 || version == record_version) {
+  const auto converted = migration::convert_network_record(record);
+  wire::Reader reader(converted ? *converted : record);
+  if (reader.read<std::uint8_t>() == record_version) {
     const auto pinned_key = reader.read<crypto::PublicKey>();
     const auto stored_key = reader.read<crypto::PublicKey>();
-    const ByteView signed_history =
-        reader.read_bytes(version == 1 ? 0 : reader.read<std::uint16_t>());
+    const ByteView signed_history = reader.read_bytes(reader.read<std::uint16_t>());
     // What was learned under a file with another signing key must verify under this file's.
     overlay::NetworkConfig trusted = config.network;
     trusted.signing_key = pinned_key == trusted.signing_key ? stored_key : trusted.signing_key;

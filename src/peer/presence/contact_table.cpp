@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "crypto/user_name.hpp"
+#include "migration/peer/state_records.hpp"
 #include "protocol/directory/inbox.hpp"
 #include "protocol/presence/varint.hpp"
 
@@ -12,7 +13,6 @@ namespace {
 using Prefix = std::uint16_t;
 
 constexpr std::uint8_t format_version = 5;
-constexpr std::uint8_t format_version_without_block_list = 3;
 constexpr std::uint32_t unknown_blocked_count = UINT32_MAX;
 
 Prefix compute_prefix(UserId user) { return static_cast<Prefix>(to_underlying(user) >> 48); }
@@ -62,22 +62,13 @@ ContactTable::ContactTable(RecordPool* pool, const Header& header,
 }
 
 std::optional<ContactTable> ContactTable::parse_record(RecordPool* pool, ByteView record) {
-  wire::Reader reader(record);
+  const auto converted = migration::convert_contact_table(record);
+  wire::Reader reader(converted ? *converted : record);
   const auto version = reader.read<std::uint8_t>();
-  Header header{reader.read<UserId>(), reader.read<std::uint32_t>(), reader.read<ChangeTags>(),
-                reader.read<overlay::PresenceKey>(), reader.read<std::uint32_t>()};
-  std::uint32_t blocked_count = unknown_blocked_count;
-  if (version > format_version_without_block_list) {
-    header.epoch_floor = reader.read<std::uint32_t>();
-    header.is_owner_invisible = reader.read<std::uint32_t>();
-    if (version == format_version) {
-      header.log_position = reader.read<std::uint32_t>();
-      header.unconfirmed_change_count = reader.read<std::uint32_t>();
-    }
-    blocked_count = reader.read<std::uint32_t>();
-  }
-  if (version > format_version || version < format_version_without_block_list ||
-      header.contact_count > contacts_max || header.unconfirmed_change_count > record.size() ||
+  const auto header = reader.read<Header>();
+  const auto blocked_count = reader.read<std::uint32_t>();
+  if (version != format_version || header.contact_count > contacts_max ||
+      header.unconfirmed_change_count > record.size() ||
       (blocked_count > directory::block_list_size_max && blocked_count != unknown_blocked_count)) {
     return std::nullopt;
   }

@@ -1,1 +1,1 @@
-cedarline_add_library(cedarline_election cedarline_pool)
+cedarline_add_library(cedarline_election cedarline_peer_migration cedarline_pool)

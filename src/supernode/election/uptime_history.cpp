@@ -2,12 +2,12 @@
 
 #include <algorithm>
 
+#include "migration/peer/state_records.hpp"
 #include "wire/codec.hpp"
 
 namespace cedarline::supernode {
 namespace {
 
-/// Version 1 ends before the uplink, and version 2 before the public address.
 constexpr std::uint8_t format_version = 3;
 
 /// A run of this length is one unit of evidence for the peer; a shorter one counts against it.
@@ -47,10 +47,9 @@ Bytes encode_uptime_history(const UptimeHistory& history) {
   return to_bytes(writer.get_view());
 }
 
-bool lacks_public_address(ByteView record) { return !record.empty() && record.front() <= 2; }
-
 std::optional<UptimeHistory> decode_uptime_history(ByteView record) {
-  wire::Reader reader(record);
+  const auto converted = migration::convert_uptime_history(record);
+  wire::Reader reader(converted ? *converted : record);
   const auto version = reader.read<std::uint8_t>();
   UptimeHistory history{.initial_uptime = std::chrono::seconds(reader.read<std::uint32_t>()),
                         .flap_count = reader.read<std::uint8_t>(),
@@ -59,13 +58,10 @@ std::optional<UptimeHistory> decode_uptime_history(ByteView record) {
   for (PastRun& run : history.runs) {
     run = {std::chrono::seconds(reader.read<std::uint32_t>()), reader.read<std::uint8_t>() != 0};
   }
-  history.uplink_kbps = version > 1 ? reader.read<std::uint32_t>() : 0;
-  if (version > 2) {
-    history.public_address = reader.read_address();
-    history.is_unreachable = reader.read<std::uint8_t>() != 0;
-  }
-  if (version == 0 || version > format_version || !reader.is_complete() ||
-      history.runs.size() > past_runs_max) {
+  history.uplink_kbps = reader.read<std::uint32_t>();
+  history.public_address = reader.read_address();
+  history.is_unreachable = reader.read<std::uint8_t>() != 0;
+  if (version != format_version || !reader.is_complete() || history.runs.size() > past_runs_max) {
     return std::nullopt;
   }
   return history;

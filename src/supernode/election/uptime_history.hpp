@@ -40,8 +40,6 @@ struct UptimeHistory {
 /// Returns the StateKey::uptime_history record, with the last past_runs_max runs.
 Bytes encode_uptime_history(const UptimeHistory& history);
 std::optional<UptimeHistory> decode_uptime_history(ByteView record);
-/// Returns whether `record` is of a version without the public address.
-bool lacks_public_address(ByteView record);
 
 /// Returns a score in (0, 1): 0.5 without any record, above 0.9 after several runs of hours, and
 /// below 0.3 after several crashes within minutes of the start.

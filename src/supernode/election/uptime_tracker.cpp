@@ -1,5 +1,7 @@
 #include "supernode/election/uptime_tracker.hpp"
 
+#include "migration/peer/state_records.hpp"
+
 namespace cedarline::supernode {
 namespace {
 
@@ -12,7 +14,7 @@ constexpr Duration store_interval_max = 15min;
 UptimeTracker::UptimeTracker(overlay::StateStore& store) : store_(store) {
   if (const auto record = store.load_record(overlay::StateKey::uptime_history)) {
     history_ = decode_uptime_history(*record).value_or(UptimeHistory{});
-    is_previous_address_unknown_ = lacks_public_address(*record);
+    is_previous_address_unknown_ = migration::lacks_public_address(*record);
   }
 }
 
