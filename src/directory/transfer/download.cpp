@@ -17,6 +17,9 @@ constexpr Duration retry_interval = 50ms;
 constexpr std::uint32_t chunk_size_min = 16 << 10;
 /// What a chunk may add to the round trip. The status polls share the connection.
 constexpr Duration chunk_duration_max = 400ms;
+/// The link idles for one round trip between two chunks.
+constexpr int round_trips_per_chunk = 4;
+constexpr double unlimited_bytes_per_second = 200 << 20;
 
 /// Reads chunks of a size that follows the link's rate.
 class ChunkFetcher {
@@ -50,6 +53,13 @@ class ChunkFetcher {
   }
 
  private:
+  std::uint32_t compute_size_max() const {
+    const double rate =
+        options_.bytes_per_second > 0 ? options_.bytes_per_second : unlimited_bytes_per_second;
+    return static_cast<std::uint32_t>(std::clamp<double>(
+        rate * to_seconds(round_trips_per_chunk * rtt_), chunk_size_max, distant_chunk_size_max));
+  }
+
   void adapt_size(std::size_t received_size, Duration duration) {
     if (chunk_size_ == chunk_size_min) {
       rtt_ = duration;
@@ -57,7 +67,7 @@ class ChunkFetcher {
     if (duration > rtt_ + chunk_duration_max) {
       chunk_size_ = std::max(chunk_size_ / 2, chunk_size_min);
     } else if (received_size == chunk_size_ && duration < rtt_ + chunk_duration_max / 2) {
-      chunk_size_ = std::min<std::uint32_t>(2 * chunk_size_, chunk_size_max);
+      chunk_size_ = std::min<std::uint32_t>(2 * chunk_size_, compute_size_max());
     }
   }
 

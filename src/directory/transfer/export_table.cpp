@@ -42,9 +42,9 @@ rpc::Chunk ExportTable::read_chunk(TimePoint now, const rpc::ChunkRequest& reque
 
   rpc::Chunk chunk;
   std::string& data = *chunk.mutable_data();
-  const std::size_t size_max = request.size_max() == 0
-                                   ? chunk_size_max
-                                   : std::min<std::size_t>(request.size_max(), chunk_size_max);
+  const std::size_t size_max =
+      request.size_max() == 0 ? chunk_size_max
+                              : std::min<std::size_t>(request.size_max(), distant_chunk_size_max);
   data.resize(std::min(size_max, file.size() - std::min(file.size(), request.offset())));
   input.seekg(static_cast<std::streamoff>(request.offset()));
   if (data.empty() || !input.read(data.data(), std::ssize(data))) {

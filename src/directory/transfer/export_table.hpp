@@ -10,6 +10,8 @@
 namespace cedarline::directory {
 
 inline constexpr std::size_t chunk_size_max = std::size_t{1} << 20;
+/// For a link whose round trip would limit the rate of smaller chunks.
+inline constexpr std::size_t distant_chunk_size_max = std::size_t{32} << 20;
 /// An export pins its files on disk, so it is deleted when nobody has read it for this long.
 inline constexpr Duration export_idle_timeout = 30s;
 inline constexpr std::size_t exports_max = 32;

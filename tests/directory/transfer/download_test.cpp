@@ -1,5 +1,7 @@
 #include "directory/transfer/download.hpp"
 
+#include <thread>
+
 #include <gtest/gtest.h>
 
 #include "base/random.hpp"
@@ -84,6 +86,22 @@ TEST_F(DownloadTest, FirstChunkDoesNotBlockASlowConnection) {
   };
   download_files(manifest, read_chunk, output, {.resume_timeout = 0s});
   EXPECT_TRUE(runtime::read_file(output / "large") == contents);
+}
+
+TEST_F(DownloadTest, ChunksGrowWithTheRoundTrip) {
+  contents.resize(16 * chunk_size_max);
+  runtime::write_file_atomically(source / "large", contents);
+  manifest = exports.add_export({}, 2, source);
+  std::size_t largest_size = 0;
+  const auto read_chunk = [&](const rpc::ChunkRequest& request) {
+    std::this_thread::sleep_for(20ms);
+    rpc::Chunk chunk = exports.read_chunk({}, request);
+    largest_size = std::max(largest_size, chunk.data().size());
+    return chunk;
+  };
+  download_files(manifest, read_chunk, output, {});
+  EXPECT_TRUE(runtime::read_file(output / "large") == contents);
+  EXPECT_GT(largest_size, chunk_size_max);
 }
 
 TEST_F(DownloadTest, FailsWhenTheExportExpires) {
