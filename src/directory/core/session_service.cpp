@@ -75,12 +75,36 @@ void SessionService::handle_request(TimePoint now, PendingSessionRequest pending
   if (pending.request.has_store_presence() && !try_admit_presence(now, pending)) {
     return;
   }
-  const proto::Command command = build_command(now, pending);
+  proto::Command command = build_command(now, pending);
   if (command.operation_case() == proto::Command::OPERATION_NOT_SET) {
     context_.propose_read(now, std::move(pending));
+  } else if (command.has_report_role() &&
+             try_answer_report_early(now, pending, *command.mutable_report_role())) {
+    context_.proposer.propose_command(now, command);
   } else {
     context_.propose_command(now, command, std::move(pending));
   }
+}
+
+// A report that waits for a slow log is retransmitted to the other replicas, and each copy enters
+// the log. In a large pool, those copies would keep the log slow. The reply grants nothing, and the
+// next report replaces a lost one.
+bool SessionService::try_answer_report_early(TimePoint now, const PendingSessionRequest& pending,
+                                             proto::PoolMember& report) {
+  if (context_.count_supernodes() < large_pool_size_min ||
+      !context_.proposer.has_recent_commit(now)) {
+    return false;
+  }
+  const auto lock = context_.state.lock_for_reading();
+  const SessionRow* row = context_.state.get_sessions().find_row(pending.session.user);
+  if (row == nullptr || context_.state.get_suspension().is_suspended ||
+      (row->session_id != pending.session.id &&
+       !row->awaits_resume(pending.restored_owner_id, Epoch{pending.request.epoch()}))) {
+    return false;
+  }
+  context_.state.get_pool().abbreviate_report(context_.sampling_random, row->user, report);
+  send_outcome(pending, evaluate_request(now, pending, *row));
+  return true;
 }
 
 // A report takes no log entry, and nothing from the limits that the session's calls depend on. A

@@ -24,6 +24,9 @@ class SessionService {
 
  private:
   void handle_telemetry_report(TimePoint now, const PendingSessionRequest& pending);
+  /// Returns false unless the pool is large, and this replica takes the session for current.
+  bool try_answer_report_early(TimePoint now, const PendingSessionRequest& pending,
+                               proto::PoolMember& report);
   /// Returns the limiter that refuses the request, or null.
   const KeyedRateLimiter* apply_rate_limits(TimePoint now, const PendingSessionRequest& pending);
   /// Returns false if the write is to be dropped. Only the log can refuse one.

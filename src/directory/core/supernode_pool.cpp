@@ -25,6 +25,8 @@ constexpr std::size_t established_count_min = 2;
 /// the sessions. With fewer slots, the preference would direct them all at a few supernodes.
 constexpr std::size_t sessions_per_established_slot = 100;
 constexpr Duration uptime_expiry_interval = 10min;
+/// A restarted replica learns a supernode's offer after 32 s on average.
+constexpr std::uint64_t reports_per_witness_offer = 8;
 
 /// Any account can report any counts, so each counts for at most the default capacity in the pool's
 /// free slots, and for the clients of which that is the 5% at which `SupernodePoolFull` fires.
@@ -51,16 +53,7 @@ void SupernodePool::add_report(UserId user, const proto::PoolMember& report) {
   remove_supernode(user);
   ban_times_.erase(member.address.to_integer());
   evaluate_evidence(member, report.report());
-  if (const auto key = wire::parse_fixed_field<crypto::PublicKey>(report.report().witness_key())) {
-    witness_candidates_.add_candidate({.user = user,
-                                       .key = *key,
-                                       .address = member.address,
-                                       .role = member.is_unreachable ? Role::client : member.role,
-                                       .uplink_kbps = report.report().uplink_kbps(),
-                                       .uptime = uptimes_.get_uptime(user),
-                                       .report_time = time_,
-                                       .state_location = report.report().state_location()});
-  }
+  update_witness_candidate(member, report);
   if (member.role == Role::supernode) {
     supernode_indices_[user] = supernodes_.size();
     supernodes_.push_back(member);
@@ -89,6 +82,43 @@ void SupernodePool::add_report(UserId user, const proto::PoolMember& report) {
       partners_.pop_front();
     }
   }
+}
+
+void SupernodePool::update_witness_candidate(const Member& member,
+                                             const proto::PoolMember& report) {
+  WitnessCandidate candidate;
+  if (const auto key = wire::parse_fixed_field<crypto::PublicKey>(report.report().witness_key())) {
+    candidate = {.user = member.user,
+                 .key = *key,
+                 .uplink_kbps = report.report().uplink_kbps(),
+                 .state_location = report.report().state_location()};
+  } else if (const WitnessCandidate* known = report.omits_witness_offer()
+                                                 ? witness_candidates_.find_candidate(member.user)
+                                                 : nullptr) {
+    candidate = *known;
+  } else {
+    return;
+  }
+  candidate.address = member.address;
+  candidate.role = member.is_unreachable ? Role::client : member.role;
+  candidate.uptime = uptimes_.get_uptime(member.user);
+  candidate.report_time = time_;
+  witness_candidates_.add_candidate(candidate);
+}
+
+void SupernodePool::abbreviate_report(Random& random, UserId user,
+                                      proto::PoolMember& report) const {
+  proto::RoleReport& fields = *report.mutable_report();
+  const WitnessCandidate* known = witness_candidates_.find_candidate(user);
+  if (fields.witness_key().empty() || fields.role() != to_underlying(Role::supernode) ||
+      (known != nullptr && as_string_view(known->key) != fields.witness_key()) ||
+      random.draw_below(reports_per_witness_offer) == 0) {
+    return;
+  }
+  fields.clear_witness_key();
+  fields.clear_uplink_kbps();
+  fields.clear_state_location();
+  report.set_omits_witness_offer(true);
 }
 
 void SupernodePool::remove_banned_member(UserId user, const Address& address) {

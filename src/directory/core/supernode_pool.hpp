@@ -16,6 +16,8 @@
 namespace cedarline::directory {
 
 inline constexpr Duration established_uptime = 1h;
+/// From this many supernodes on, their reports are a large part of the log.
+inline constexpr std::uint32_t large_pool_size_min = 8192;
 
 /// The peers that have lately reported their role. Reports age only while the log commits, so a
 /// directory outage does not empty the pool, which peers would take for the greatest deficit.
@@ -38,6 +40,9 @@ class SupernodePool {
   };
 
   void add_report(UserId user, const proto::PoolMember& report);
+  /// A witness offer is half of a report's command. This removes it from most of a supernode's,
+  /// unless it names a new key. The rest inform the replicas that lack it.
+  void abbreviate_report(Random& random, UserId user, proto::PoolMember& report) const;
   /// Removes the peer from every list, and lists its address as evicted.
   void remove_banned_member(UserId user, const Address& address);
   void remove_banned_members(const std::function<bool(UserId, const Address&)>& is_banned);
@@ -82,6 +87,7 @@ class SupernodePool {
  private:
   /// Applies the report's evidence, and sets the member's role and flags from its standing.
   void evaluate_evidence(Member& member, const proto::RoleReport& report);
+  void update_witness_candidate(const Member& member, const proto::PoolMember& report);
   void remove_supernode(UserId user);
   bool is_overdue(const Member& member) const {
     return time_ - member.report_time > report_overdue_age;

@@ -18,8 +18,8 @@ class UptimeTable {
   static constexpr Duration report_gap_max = 90s;
   /// An absence of this length erases the account's uptime.
   static constexpr Duration entry_lifetime = 24h;
-  /// About 50 MB. Further accounts have no uptime until entries expire.
-  static constexpr std::size_t entries_max = 1'000'000;
+  /// About 200 MB. Further accounts have no uptime until entries expire.
+  static constexpr std::size_t entries_max = 4'000'000;
 
   /// With a null `store`, a restart loses the uptimes.
   explicit UptimeTable(KeyValueStore* store = nullptr) : store_(store) {
