@@ -195,6 +195,21 @@ TEST_F(NetworkUpdateTest, RotationWithoutWaitsRepairsItself) {
   check_call(add_user("eve"), ann);
 }
 
+TEST_F(NetworkUpdateTest, SignInSucceedsInItsFirstAttemptWheneverItsKeyIsRetired) {
+  for (Duration delay{}; delay < 200ms; delay += 20ms) {
+    const std::string user = "user" + std::to_string(delay / 1ms);
+    WholePeer& peer = add_peer();
+    ASSERT_FALSE(peer.run_command({create_account, user, password}).error);
+    const CommandId id = peer.submit_command({sign_in, user, password});
+    network_.run_for(delay);
+    rotate_keys([] {});
+    network_.run_for(1s);
+    ASSERT_TRUE(peer.replies.contains(id)) << user;
+    EXPECT_FALSE(peer.replies.at(id).error) << user;
+    EXPECT_EQ(peer.replies.at(id).epoch, make_epoch(1)) << user;
+  }
+}
+
 TEST_F(NetworkUpdateTest, ClientThatWasOffForSeveralRotationsResumesInItsFirstAttempt) {
   WholePeer& ann = add_user("ann");
   ann.kill_process();
