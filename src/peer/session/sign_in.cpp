@@ -205,7 +205,7 @@ overlay::AttemptKind SignIn::get_attempt_kind() const {
   return progress_->is_resume() ? resume : password_sign_in;
 }
 
-// A challenge is valid only under its own key generation, so its key changes between attempts.
+// A challenge is valid only under its own key generation, so handle_timeout replaces both.
 directory::RequestKey SignIn::refresh_password_key() {
   const directory::RequestKey key = derive_request_key(context_, progress_->key_seed);
   if (progress_->challenge) {
@@ -247,6 +247,9 @@ void SignIn::end_progress(TimePoint now) {
 }
 
 TimePoint SignIn::poll_timeout() const {
+  if (is_request_void()) {
+    return TimePoint::min();
+  }
   return progress_ && progress_->connectivity_probe
              ? std::min(get_attempt_timer(), progress_->connectivity_probe->poll_timeout())
              : get_attempt_timer();
@@ -262,6 +265,11 @@ void SignIn::handle_timeout(TimePoint now) {
   if (progress_ && progress_->connectivity_probe) {
     progress_->connectivity_probe->handle_timeout(now);
   }
+  if (is_request_void()) {
+    client_.cancel_request(std::exchange(progress_->request, 0));
+    discard_void_challenge();
+    send_password_step(now);
+  }
   if (get_attempt_timer() > now) {
     return;
   }
@@ -273,11 +281,15 @@ void SignIn::handle_timeout(TimePoint now) {
   }
 }
 
-void SignIn::start_attempt(TimePoint now) {
+void SignIn::discard_void_challenge() {
   if (std::exchange(progress_->is_challenge_void, false)) {
     progress_->challenge.reset();
     refresh_password_key();
   }
+}
+
+void SignIn::start_attempt(TimePoint now) {
+  discard_void_challenge();
   progress_->is_attempt_open = true;
   progress_->timer = context_.get_command_deadline(now);
   context_.observer.handle_trace(overlay::DirectoryAttemptStarted{get_attempt_kind()});

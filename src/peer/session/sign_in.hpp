@@ -180,6 +180,10 @@ class SignIn {
   void end_progress(TimePoint now);
   /// Returns the callback of a commit of the open attempt. It calls `next_step` after a success.
   DeviceStore::CommitCallback await_commit(std::function<void(TimePoint now)> next_step);
+  bool is_request_void() const {
+    return progress_ && progress_->is_challenge_void && progress_->request != 0;
+  }
+  void discard_void_challenge();
   void start_attempt(TimePoint now);
   TimePoint get_attempt_timer() const;
   void start_connectivity_probe(TimePoint now);
