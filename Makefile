@@ -6,10 +6,15 @@ CEDARLINE := build/release/bin/cedarline
 # On a shared disk, one test's writes delay the fsync of all others by seconds.
 CTEST := TMPDIR="$${TMPDIR:-/dev/shm}" ctest --parallel $(JOBS) --output-on-failure --no-tests=error
 UNIT_RESULTS := build/unit-test.xml
+SIMULATION_RESULTS := build/simulation-test.xml
 END_TO_END_RESULTS := build/end-to-end-test.xml
+RESULTS := $(UNIT_RESULTS) $(SIMULATION_RESULTS) $(END_TO_END_RESULTS)
+# These are CPU-bound and run in virtual time. They would delay tests with real-time deadlines.
+SIMULATION_TESTS := tests/models \
+  $(patsubst %,tests/e2e/test_%.py,mutants run_batch scenario_keys simulate)
 
 .PHONY: all demo install package bench test unit-test end-to-end-test audit sanitize fuzz lint format clean
-.PHONY: tidy packages test-packages configure test-programs
+.PHONY: simulation-test tidy packages test-packages configure test-programs
 # Each recipe is parallel by itself, and two of them would share a build directory or apt's lock.
 .NOTPARALLEL:
 MAKEFLAGS += --no-print-directory
@@ -35,21 +40,25 @@ bench: configure
 	$(PYTHON) -m bench $(BENCH_OPTIONS)
 
 test: test-programs
-	@rm -f $(UNIT_RESULTS) $(END_TO_END_RESULTS)
-	@$(MAKE) --keep-going unit-test end-to-end-test; status=$$?; \
-	  tools/count_tests.py $(UNIT_RESULTS) $(END_TO_END_RESULTS) && exit $$status
+	@rm -f $(RESULTS)
+	@$(MAKE) --keep-going unit-test simulation-test end-to-end-test; status=$$?; \
+	  tools/count_tests.py $(RESULTS) && exit $$status
 
 # Writeback of the build's output would delay the tests' reads of programs and libraries.
 unit-test: test-programs
 	sync --file-system build
 	$(CTEST) --test-dir build/release --output-junit "$(CURDIR)/$(UNIT_RESULTS)"
 
+simulation-test: test-programs
+	cmake --build build/release --target mutants
+	$(PYTHON) -m pytest --numprocesses $$(( ($(JOBS) + 1) / 2 )) $(SIMULATION_TESTS) \
+	  --junitxml $(SIMULATION_RESULTS)
+
 # An end-to-end test runs a whole network, so each gets four cores where the machine has them.
 end-to-end-test: test-programs
-	cmake --build build/release --target mutants
 	sync --file-system build
 	$(PYTHON) -m pytest --numprocesses $$(( ($(JOBS) + 3) / 4 )) --dist loadfile \
-	  --junitxml $(END_TO_END_RESULTS)
+	  $(addprefix --ignore=,$(SIMULATION_TESTS)) --junitxml $(END_TO_END_RESULTS)
 
 audit: all test-packages
 	rm -rf build/audit

@@ -7,8 +7,12 @@ from pathlib import Path
 import pytest
 
 # Each takes several minutes on one worker, so a late start would leave the other workers idle.
-LONGEST_FILES = {"test_storm.py", "test_interrupted_commands.py", "test_recovery.py",
-                 "test_models.py"}
+# test_storm.py takes twice as long as any of them.
+LONGEST_FILES = {
+    "test_absent_replicas.py", "test_interrupted_commands.py", "test_monitoring.py",
+    "test_recovery.py", "test_replica_latency.py", "test_scenario_keys.py",
+    "test_session_faults.py", "test_signed_history.py", "test_simulate.py",
+    "test_stalled_replicas.py", "test_store_confirmation.py", "test_upgrade.py"}
 
 
 def pytest_configure() -> None:
@@ -17,7 +21,8 @@ def pytest_configure() -> None:
 
 
 def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
-    items.sort(key=lambda item: item.path.name not in LONGEST_FILES)
+    items.sort(key=lambda item: (item.path.name != "test_storm.py",
+                                 item.path.name not in LONGEST_FILES))
 
 
 @pytest.fixture(autouse=True)

@@ -43,7 +43,7 @@ def test_a_signal_ends_the_run_with_an_invalid_report(tmp_path: Path, signal_num
 
 def test_random_fault_schedules_keep_the_safety_promises(tmp_path: Path) -> None:
     schedule_count = 40
-    run_successfully("simulate", RANDOM_FAULTS, "--out", tmp_path, "--threads", 2,
+    run_successfully("simulate", RANDOM_FAULTS, "--out", tmp_path,
                      "--random-faults", schedule_count)
     lines = (tmp_path / "schedules.jsonl").read_text().splitlines()
     assert len(lines) == schedule_count
