@@ -22,14 +22,25 @@ constexpr Duration sending_duration = batch_delay + 1500ms;
 constexpr std::size_t deliveries_max = 200'000;
 /// For each other replica. Only one that replays the log reaches it.
 constexpr std::size_t unsent_takeovers_max = 500'000;
-/// For each supernode. The repeats of five replicas take an eighth of the notices that it verifies.
-constexpr double repeated_takeovers_per_second = 3;
 /// Lookups that no supernode has acknowledged. Those of the first 4 s also go to partners, at a
 /// rate that leaves them free to replace a lost pool.
 constexpr int partner_transmissions_max = 6;
 constexpr Rate partner_rate{.units_per_second = 100, .burst_units = 100};
 /// Their signatures delay the front end's requests by about 1 ms.
 constexpr std::size_t transmissions_per_call_max = 64;
+
+/// Returns the old takeovers that a restarted replica repeats each second. Each costs about seven
+/// notices and three lookups, and every replica may be repeating the same ones.
+double compute_repetition_rate(std::uint32_t supernode_count) {
+  // Six replicas then leave two thirds of a supernode's lookups to new takeovers.
+  constexpr double rate_per_supernode = 0.3;
+  // A small pool has few takeovers, and repeats them at once.
+  constexpr double small_pool_rate_per_supernode = 3;
+  constexpr std::uint32_t small_pool_size_max = 16;
+  return std::max(
+      rate_per_supernode * supernode_count,
+      small_pool_rate_per_supernode * std::clamp(supernode_count, 1U, small_pool_size_max));
+}
 
 std::optional<Address> select_address(const AddressSample& sample, Random& random) {
   return sample.empty() ? std::nullopt : std::optional(sample[random.draw_below(sample.size())]);
@@ -86,8 +97,8 @@ void TakeoverNotifier::add_old_takeover(TimePoint now, const Takeover& takeover)
   }
   old_takeovers_.push_back(takeover);
   old_takeover_time_ = std::max(old_takeover_time_, now);
-  old_takeover_interval_ = from_seconds(
-      1 / (repeated_takeovers_per_second * std::max(state_.get_pool().get_supernode_count(), 1U)));
+  old_takeover_interval_ =
+      from_seconds(1 / compute_repetition_rate(state_.get_pool().get_supernode_count()));
 }
 
 void TakeoverNotifier::add_takeover(TimePoint now, const Takeover& takeover) {

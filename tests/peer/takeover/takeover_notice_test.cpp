@@ -397,6 +397,28 @@ TEST_F(TakeoverNoticeTest, RestartedReplicasRepeatTheNewestNoticesFirstAndPaceTh
   }
 }
 
+TEST_F(TakeoverNoticeTest, RestartedReplicasSendEachSupernodeOfALargerPoolFewerOldNotices) {
+  constexpr int supernode_count = 48;
+  for (int count = 6; count < supernode_count; ++count) {
+    add_eligible_peer(SupernodeMode::always);
+  }
+  cluster.import_account({.name = "frequent"}, password);
+  SessionDevice& device = add_device();
+  for (int count = 0; count < 400; ++count) {
+    ASSERT_FALSE(device.run_command(make_sign_in("frequent")).error);
+  }
+  cluster.restart_replicas();
+  int notice_count = 0;
+  network.filter = [&](const Packet& packet) {
+    notice_count += parse_notice(packet) ? 1 : 0;
+    return true;
+  };
+  network.run_for(2s);
+  network.filter = nullptr;
+  EXPECT_GT(notice_count, 0);
+  EXPECT_LT(notice_count / supernode_count, 40);
+}
+
 TEST_F(TakeoverNoticeTest, ResumeIsAnnouncedAlthoughItsReplicaDiesAtTheGrant) {
   use_only_replica(0);
   resume_cloned_state();
