@@ -51,6 +51,8 @@ struct PoolSample {
   bool is_evicted = false;
   /// witness::RosterMap::get_digest of the published rosters. Only in reply to report_role.
   std::uint64_t roster_digest = 0;
+  /// Of all the counted supernodes. Only in reply to report_role, from a replica that knows it.
+  std::optional<std::uint64_t> primary_client_count;
 };
 
 /// In a larger pool, which one sample cannot list, peers have partners for the reachability test.

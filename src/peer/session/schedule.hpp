@@ -2,7 +2,9 @@
 // replica, and the steps are the whole budget of a request.
 #pragma once
 
+#include <algorithm>
 #include <array>
+#include <cstdint>
 #include <span>
 
 #include "base/time.hpp"
@@ -25,6 +27,13 @@ using TransmissionSchedule = std::span<const TransmissionStep>;
 /// The longest wait before a request's second transmission. A call cannot afford a timeout of a
 /// long round trip, or of a sample that included a permit wait or an election.
 inline constexpr Duration directory_hedge_delay_max = 300ms;
+
+/// Returns the time over which a network spreads the retries of a request that nobody waits for.
+/// With 200 clients for each supernode, a directory that returns gets at most 2,000 of each kind a
+/// second.
+constexpr Duration compute_background_backoff_max(std::uint32_t supernode_count) {
+  return std::min<Duration>(supernode_count * 200ms, 4min);
+}
 
 /// Reaches three replicas, and so a live one of five, within two retransmission timeouts. The late
 /// steps recover a reply that was lost after a permit wait.
@@ -63,7 +72,7 @@ inline constexpr auto validation_schedule = std::to_array<TransmissionStep>(
 inline constexpr auto poll_schedule =
     std::to_array<TransmissionStep>({{500ms}, {500ms}, {1s, true}, {{}, true}});
 
-/// For a sign-in after an unanswered attempt: what is sent to a paused replica waits in its queue.
+/// For a request after an unanswered attempt: what is sent to a paused replica waits in its queue.
 inline constexpr auto silence_schedule = std::to_array<TransmissionStep>({
     {.delay_min = 600ms},
     {.delay_min = 1s, .allows_fallback = true, .uses_tunnel = true},

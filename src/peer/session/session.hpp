@@ -123,6 +123,8 @@ class Session final : public overlay::Component,
   }
   bool is_signing_in() const override { return sign_in_.is_in_progress(); }
   Duration draw_request_delay() override;
+  /// See compute_background_backoff_max.
+  Duration get_background_backoff_max() const;
   TimePoint get_ring_hold_end() const override;
   void restart_session(TimePoint now) override;
   void request_permit(TimePoint now, const link::SessionId& caller,

@@ -58,6 +58,9 @@ overlay::PoolSample convert_pool(TimePoint /*now*/, const proto::Response& respo
   }
   sample.is_evicted = pool.is_evicted();
   sample.roster_digest = pool.roster_digest();
+  if (pool.has_primary_client_count()) {
+    sample.primary_client_count = pool.primary_client_count();
+  }
   return sample;
 }
 
@@ -105,6 +108,10 @@ directory::RequestKey Session::get_request_key() const {
 
 Duration Session::draw_request_delay() {
   return KeyRenewal::draw_delay(context_.random, active_ ? active_->supernode_count : 0);
+}
+
+Duration Session::get_background_backoff_max() const {
+  return compute_background_backoff_max(active_ ? active_->supernode_count : 0);
 }
 
 void Session::send_request(TimePoint now, proto::SessionRequest request, TimePoint deadline,
@@ -342,7 +349,8 @@ void Session::send_unstored_presence(TimePoint now) {
                      send_unstored_presence(time);
                    }
                  });
-               });
+               },
+               {active_->presence_failure_count > 0 ? silence_schedule : TransmissionSchedule()});
 }
 
 void Session::fetch_location_hint(TimePoint now, UserId user,

@@ -24,10 +24,6 @@ constexpr Duration paced_backoff_bound = 500ms;
 constexpr std::uint32_t paced_attempt_count_max = 11;
 /// One in this many of those attempts also tries TCP and a tunnel.
 constexpr std::uint32_t paced_attempts_per_fallback = 4;
-/// A resume that nobody waits for spreads a large network's attempts over at most this time.
-constexpr Duration background_backoff_max = 4min;
-/// With 200 clients for each supernode, a directory that returns gets 2,000 resumes a second.
-constexpr Duration background_backoff_per_supernode = 200ms;
 /// The delay without Policy::jittered_backoff.
 constexpr Duration fixed_backoff = 1s;
 /// An attempt that ends within this time of a reconnection is repeated without a back-off.
@@ -745,8 +741,7 @@ Duration SignIn::draw_backoff() {
     return context_.random.draw_duration(bound / 2, bound);
   }
   if (const auto& stored = device_store_.get_record().certificate; stored && is_in_background()) {
-    bound = std::clamp(stored->supernode_count * background_backoff_per_supernode, bound,
-                       background_backoff_max);
+    bound = std::max(bound, compute_background_backoff_max(stored->supernode_count));
   }
   return context_.config.policy.jittered_backoff ? context_.random.draw_duration(1ms, bound)
                                                  : fixed_backoff;

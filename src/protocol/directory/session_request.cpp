@@ -21,8 +21,8 @@ constexpr std::size_t access_size_max = 34;
 constexpr std::size_t loss_cut_size_max = 12;
 /// Holds a display name with a permit, or two samples of addresses.
 constexpr std::size_t medium_reply_size_max = 168;
-/// An audit order, the listings and the eviction.
-constexpr std::size_t evidence_size_max = 26 + listing_queries_max;
+/// An audit order, the listings, the eviction and the count of primary clients.
+constexpr std::size_t evidence_size_max = 32 + listing_queries_max;
 
 bool is_list_change_valid(UserId user, const proto::ListChange& change) {
   return (change.is_block_list() && change.user_name() == strangers_name) ||
