@@ -111,7 +111,8 @@ inline constexpr auto schema<Stopped> = Schema("stopped", Field("cause", &Stoppe
 
 template <>
 inline constexpr auto schema<FreezeChanged> =
-    Schema("freeze_changed", Field("is_frozen", &FreezeChanged::is_frozen));
+    Schema("freeze_changed", Field("is_frozen", &FreezeChanged::is_frozen),
+           Field("is_brief", &FreezeChanged::is_brief));
 
 template <>
 inline constexpr auto schema<ImpairmentChanged> =
