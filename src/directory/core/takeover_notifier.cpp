@@ -321,13 +321,20 @@ std::size_t TakeoverNotifier::send_due_notices(TimePoint now, Transport& transpo
     return 0;
   }
   std::size_t sent_count = 0;
+  // The deliveries of one takeover follow each other, and in a large pool most have no other.
+  const TakeoverNotice* signed_notice = nullptr;
+  Bytes notice;
   for (const Delivery& delivery : collect_due_deliveries(now)) {
     const auto destination = select_destination(delivery, random);
     const auto partner = delivery.uses_partner ? select_partner(random) : std::nullopt;
     if (!destination && !partner) {
       continue;
     }
-    const Bytes notice = sign_notice(delivery.notice);
+    if (signed_notice == nullptr || signed_notice->recipient != delivery.notice.recipient ||
+        signed_notice->sessions != delivery.notice.sessions) {
+      signed_notice = &delivery.notice;
+      notice = sign_notice(delivery.notice);
+    }
     const auto send_notice = [&](const Address& address, std::uint64_t nonce) {
       transport.send({address},
                      encode_notice_datagram({nonce, delivery.lookup_mask, notice}).get_view());

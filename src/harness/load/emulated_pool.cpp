@@ -49,8 +49,8 @@ EmulatedPool::EmulatedPool(const LoadOptions& options, std::uint32_t thread_inde
       reporters_(users.size()) {
   std::uint32_t next_port = options.supernode_ports.first + thread_index;
   while (supernodes_.size() < supernode_count) {
-    supernodes_.push_back({open_socket(options, loop, next_port), {suite_, random}});
-    Supernode& supernode = supernodes_.back();
+    Supernode& supernode = supernodes_.emplace_back(Supernode{.witness = {suite_, random}});
+    supernode.socket = open_socket(options, loop, next_port);
     supernode.socket->set_receiver(
         [this, &supernode](TimePoint now, const runtime::ReceivedDatagram& datagram) {
           handle_datagram(now, supernode, datagram);
