@@ -26,6 +26,8 @@ def main() -> int:
     parser.add_argument("--seconds", type=float, default=360, help="the fault period [360]")
     parser.add_argument("--users", type=int, default=12, help="each has three devices [12]")
     parser.add_argument("--replicas", type=int, choices=[3, 4, 5, 6], default=3)
+    parser.add_argument("--no-witnesses", action="store_true",
+                        help="too few supernodes for a roster, and no long directory outages")
     parser.add_argument("--in-namespaces", action="store_true", help=argparse.SUPPRESS)
     arguments = parser.parse_args()
     if not 2 <= arguments.users <= MAX_USER_COUNT:
@@ -39,7 +41,8 @@ def main() -> int:
         parser.error("resetting a host's clocks needs the time namespaces of Linux 6.2 or later")
     # A full collection of the growing record stops every thread for over a second.
     gc.disable()
-    audit = Audit(arguments.out.resolve(), arguments.seed, arguments.replicas)
+    audit = Audit(arguments.out.resolve(), arguments.seed, arguments.replicas,
+                  has_witnesses=not arguments.no_witnesses)
     print(audit.run_and_check(arguments.seconds, arguments.users))
     return 1 if audit.verdict.violations else 0
 

@@ -4,7 +4,7 @@ import math
 
 from audit.durability import LIST_WRITES, check_durability
 from audit.logins import RETRIED_ERRORS, check_logins
-from audit.record import Event, Process, Record
+from audit.record import Event, Exclusion, Process, Record
 from audit.takeovers import check_takeover
 from audit.verdict import Verdict
 from driver import REPLY_DEADLINE, Message
@@ -111,6 +111,22 @@ def check_rings(record: Record, verdict: Verdict) -> None:
                                process.name, request)
 
 
+def check_exclusion(record: Record, exclusion: Exclusion, verdict: Verdict) -> None:
+    def list_later_events(user: str, name: str) -> list[Event]:
+        return [event for process, event in record.list_events(name)
+                if process.user == user and event.time > exclusion.time]
+
+    directions = [(exclusion.party, exclusion.user)]
+    if exclusion.ends_session:
+        directions.append((exclusion.user, exclusion.party))
+        grants = list_later_events(exclusion.user, "signed_in")
+        verdict.check_rule("single_session.ended_session_stays_ended", not grants, exclusion,
+                           grants)
+    rings = [ring for caller, callee in directions for ring in list_later_events(callee, "ringing")
+             if ring.fields["user"] == caller]
+    verdict.check_rule(f"no_stale_ring.after_{exclusion.cause}", not rings, exclusion, rings)
+
+
 def check_record(record: Record, verdict: Verdict) -> None:
     for process in record.processes:
         check_interface(process, verdict)
@@ -120,4 +136,6 @@ def check_record(record: Record, verdict: Verdict) -> None:
     for takeover in record.takeovers:
         check_takeover(record, takeover, verdict)
     check_rings(record, verdict)
+    for exclusion in record.exclusions:
+        check_exclusion(record, exclusion, verdict)
     check_durability(record, verdict)

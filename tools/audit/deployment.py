@@ -1,16 +1,20 @@
 """Replicas and supernodes, each on its own host, set up with the documented commands."""
 
 import contextlib
+import json
+import threading
 from dataclasses import dataclass
 from pathlib import Path
 
 from audit.topology import Host, Router
 from cluster import CLIENT_PORT, HEALTH_PORT, Replica
-from driver import (CEDARLINE, START_TIMEOUT, Argument, run_process_group, run_successfully,
-                    wait_until)
+from driver import (CEDARLINE, START_TIMEOUT, Argument, run_cedarline, run_process_group,
+                    run_successfully, wait_until)
 
 # A client attaches to three, so that two clients often share none.
 SUPERNODE_COUNT = 8
+# A roster has 31 members, and the rest can replace some.
+SUPERNODE_COUNT_WITH_WITNESSES = 40
 SUPERNODE_PORT = 7500
 PASSWORD_MEMORY_KIB = 16_384
 
@@ -31,10 +35,13 @@ def list_hosts(nodes: list[Node]) -> list[Host]:
 class Deployment(contextlib.ExitStack):
     """Closing it stops every node."""
 
-    def __init__(self, directory: Path, replica_count: int) -> None:
+    def __init__(self, directory: Path, replica_count: int, has_witnesses: bool = False) -> None:
         super().__init__()
         self.router = Router()
         self.network_file = directory / "network.toml"
+        self.has_witnesses = has_witnesses
+        # Set while the directory is away from all hosts, or from an island.
+        self.outage_event = threading.Event()
         self.replicas: list[Node] = []
         self._health_endpoints: list[Replica] = []
         hosts = [self.router.add_host() for _ in range(replica_count)]
@@ -46,8 +53,9 @@ class Deployment(contextlib.ExitStack):
             self._health_endpoints.append(replica)
             self.replicas.append(Node(host, ["directory", "--config", replica.config_file],
                                       replica.data_directory, replica.log_file))
+        supernode_count = SUPERNODE_COUNT_WITH_WITNESSES if has_witnesses else SUPERNODE_COUNT
         self.supernodes = [self._configure_supernode(directory / f"supernode-{index}")
-                           for index in range(SUPERNODE_COUNT)]
+                           for index in range(supernode_count)]
         self.nodes = self.replicas + self.supernodes
 
     def start_replicas(self) -> None:
@@ -60,6 +68,8 @@ class Deployment(contextlib.ExitStack):
             self.start_node(node)
         wait_until(lambda: all('"role":"supernode"' in node.log_file.read_text()
                                for node in self.supernodes), START_TIMEOUT)
+        if self.has_witnesses:
+            wait_until(self.has_witness_coverage, START_TIMEOUT)
 
     def start_node(self, node: Node) -> None:
         command = [*node.host.get_command_prefix(), str(CEDARLINE), *node.arguments]
@@ -67,6 +77,10 @@ class Deployment(contextlib.ExitStack):
 
     def are_all_replicas_serving(self) -> bool:
         return all(endpoint.get_health().get("is_serving") for endpoint in self._health_endpoints)
+
+    def has_witness_coverage(self) -> bool:
+        status = run_cedarline("status", "--network", self.network_file, "--json")
+        return bool(json.loads(status.stdout)["witness_coverage"] == 1)
 
     def find_leader(self) -> Node:
         """Return the first replica if none leads."""

@@ -74,8 +74,11 @@ def collect_reads(record: Record) -> Iterator[Read]:
     for process, request in record.list_requests("get_profile"):
         if request.outcome == "ok":
             yield Read((process.user, "profile", ""), request, request.replies[0]["display_name"])
+    # The call policy also answers `blocked`.
+    policy_users = {process.user for process, _ in record.list_requests("set_call_policy")}
     for process, request in record.list_requests("call"):
-        if request.outcome in ("ok", "blocked"):
+        if request.outcome == "ok" or (request.outcome == "blocked"
+                                       and request.arguments["user"] not in policy_users):
             caller, callee = process.get_call_parties(request)
             yield Read((callee, "block", caller), request, request.outcome == "blocked")
     for process, request in record.list_requests("sign_in", "change_password", "create_account"):
@@ -103,8 +106,23 @@ def list_visible_writes(writes: list[Write], read: Read) -> list[Write]:
             and write.start_time >= last_start_times.get(write.process_name, -math.inf)]
 
 
+def check_display_names(record: Record, writes: dict[Key, list[Write]], verdict: Verdict) -> None:
+    """Another user's name may be cached or empty, but that user must have set it."""
+    displays = [(ring.time, ring.fields) for _, ring in record.list_events("ringing")] + [
+        (request.reply_time, contact) for _, request in record.list_requests("list_contacts")
+        if request.outcome == "ok" for contact in request.replies[0]["contacts"]]
+    start_times = {(key[0], write.value): write.start_time for key in writes
+                   if key[1] == "profile" for write in reversed(writes[key])}
+    for time, display in displays:
+        if name := display.get("display_name"):
+            verdict.check_rule("durability.display_name",
+                               start_times.get((display["user"], name), math.inf) < time, time,
+                               display)
+
+
 def check_durability(record: Record, verdict: Verdict) -> None:
     writes = collect_writes(record)
+    check_display_names(record, writes, verdict)
     for read in sorted(collect_reads(record), key=lambda read: read.request.reply_time):
         visible_writes = list_visible_writes(writes[read.key], read)
         sources = [write for write in visible_writes

@@ -37,13 +37,13 @@ class FaultInjector:
         self._verdict = verdict
 
     def run_faults(self, minor_faults: list[Fault], major_faults: list[Fault],
-                   duration: float) -> None:
+                   duration: float, min_interval: float = 1.0) -> None:
         """Inject the faults in a shuffled order, repeatedly, for `duration` seconds."""
         faults = minor_faults + major_faults
         end_time = read_clock() + duration
         while True:
             for inject_fault in self.random.sample(faults, len(faults)):
-                time.sleep(self.random.uniform(1, 4))
+                time.sleep(min_interval + self.random.uniform(0, 3))
                 if read_clock() > end_time:
                     return
                 self.periods.append(FaultPeriod(inject_fault.__name__.lstrip("_"),

@@ -55,6 +55,8 @@ class ProcessFaults:
             self._pause_replicas, self._kill_supernodes, self._pause_supernodes,
             self._interrupt_recovery, self._fail_minority_in_outage, self._fail_minority_in_outage,
             self._restart_without_absent_replicas]
+        if len(self._replicas) % 2 == 0:
+            self.major_faults.append(self._restart_all_but_one_replica)
         for replica in self._replicas:
             self._copy_disk(replica)
 
@@ -75,8 +77,8 @@ class ProcessFaults:
         wait_until(lambda: not any(is_running(process.pid) for tree in trees for process in tree))
 
     @contextlib.contextmanager
-    def _stop_nodes(self, nodes: list[Node], faulty_replicas: list[Node],
-                    reboot_probability: float = 0.5) -> Iterator[None]:
+    def stop_nodes(self, nodes: list[Node], faulty_replicas: list[Node],
+                   reboot_probability: float = 0.5) -> Iterator[None]:
         self._kill_nodes(nodes)
         for replica in faulty_replicas:
             self._injector.log_step(DiskFaults(self._random).damage_disk(replica.data_directory),
@@ -91,7 +93,7 @@ class ProcessFaults:
         self._injector.log_clock_loss(rebooted + faulty_replicas)
 
     def _restart_nodes(self, nodes: list[Node], faulty_replicas: list[Node]) -> None:
-        with self._stop_nodes(nodes, faulty_replicas):
+        with self.stop_nodes(nodes, faulty_replicas):
             self._injector.wait_during_fault()
 
     def _pause_processes(self, processes: list[psutil.Process]) -> None:
@@ -99,7 +101,7 @@ class ProcessFaults:
             self._injector.wait_during_fault()
 
     def _kill_minority(self) -> None:
-        with self._stop_nodes(self._injector.choose_minority(), []):
+        with self.stop_nodes(self._injector.choose_minority(), []):
             self._injector.check_service_during_fault()
 
     def _pause_minority(self) -> None:
@@ -110,11 +112,11 @@ class ProcessFaults:
         self._restart_nodes(self._replicas, [])
 
     def _reboot_all_replicas(self) -> None:
-        with self._stop_nodes(self._replicas, [], reboot_probability=1):
+        with self.stop_nodes(self._replicas, [], reboot_probability=1):
             time.sleep(self._random.uniform(1, 12))
 
     def _restart_all_nodes(self) -> None:
-        with self._stop_nodes(self._replicas + self._supernodes, []):
+        with self.stop_nodes(self._replicas + self._supernodes, []):
             pass
 
     def _kill_supernodes(self) -> None:
@@ -156,10 +158,19 @@ class ProcessFaults:
         restarted = self._injector.choose_subset(
             [replica for replica in self._replicas if replica not in absent])
         faulty_count = self._random.randint(0, (len(self._replicas) - 1) // 2)
-        with self._stop_nodes(absent, []):
+        with self.stop_nodes(absent, []):
             time.sleep(REMOVAL_DELAY)
             self._restart_nodes(restarted, restarted[:faulty_count])
             self._injector.check_service("without_absent_replicas")
+
+    def _restart_all_but_one_replica(self) -> None:
+        """All fail at once. The missing replica counts as a faulty disk."""
+        absent, *faulty_replicas = self._injector.choose_minority()
+        others = [replica for replica in self._replicas if replica is not absent]
+        with contextlib.ExitStack() as absence:
+            with self.stop_nodes(others, faulty_replicas):
+                absence.enter_context(self.stop_nodes([absent], []))
+            self._injector.check_service("without_one_replica")
 
     def _copy_disk(self, replica: Node) -> None:
         processes = list_process_tree(replica)

@@ -115,12 +115,25 @@ class Takeover:
     description: str = ""
 
 
+@dataclass
+class Exclusion:
+    """From `time` on, an acknowledged change keeps `party` from ringing `user`."""
+
+    cause: str
+    user: str
+    party: str
+    time: float
+    # If so, `user` has no running session, and so can neither dial nor resume.
+    ends_session: bool
+
+
 class Record:
     def __init__(self, processes: list[Process], faults: Sequence[FaultPeriod] = (),
-                 takeovers: Sequence[Takeover] = ()) -> None:
+                 takeovers: Sequence[Takeover] = (), exclusions: Sequence[Exclusion] = ()) -> None:
         self.processes = processes
         self.faults = faults
         self.takeovers = takeovers
+        self.exclusions = exclusions
         self.grants: dict[str, list[Grant]] = {process.user: [] for process in processes}
         for process in processes:
             self.grants[process.user] += [Grant(process, event.time, event.fields["epoch"])

@@ -14,13 +14,16 @@ from pathlib import Path
 from audit.account_changes import AccountChanges
 from audit.checker import check_record
 from audit.deployment import Deployment
-from audit.faults import RECOVERY_TIMEOUT, FaultInjector
+from audit.faults import RECOVERY_TIMEOUT, Fault, FaultInjector
 from audit.inbox_changes import InboxChanges
 from audit.network_faults import NetworkFaults
+from audit.outage_faults import STORM_FRACTION, OutageFaults
+from audit.outage_trials import CHANGES, OutageTrials
 from audit.process_faults import ProcessFaults
 from audit.record import Process, Record
 from audit.recorder import RecordedPeer
 from audit.stalls import measure_stalls
+from audit.topology import Host
 from audit.trials import LoginRaces, TakeoverTrials, Trials
 from audit.verdict import Verdict
 from audit.workload import Account, Device
@@ -31,9 +34,12 @@ DEVICES_PER_USER = 3
 USERS_PER_TRIAL_USER = 3
 # The end of the fault period has only minor faults, which suspend no deadline.
 MINOR_FAULT_SHARE = 0.2
+# With witnesses, a period of outages precedes the others. Its length is this share of theirs.
+OUTAGE_SHARE = 0.6
+# A trial's takeover can wait 15.9 s for the witnesses' permits.
+MIN_OUTAGE_INTERVAL = 18.0
 TRIAL_KINDS: dict[str, Callable[[Path, Deployment, int], Trials]] = {"race": LoginRaces,
                                                                      "takeover": TakeoverTrials}
-STORM_FRACTION = 0.3
 STORM_RECOVERY_DEADLINE = 600.0
 
 
@@ -127,12 +133,14 @@ def check_restart_storm(devices: list[Device], faults: ProcessFaults, verdict: V
 class Audit:
     """Needs new network and mount namespaces."""
 
-    def __init__(self, output_directory: Path, seed: int, replica_count: int) -> None:
+    def __init__(self, output_directory: Path, seed: int, replica_count: int,
+                 has_witnesses: bool) -> None:
         self.verdict = Verdict()
         self._directory = output_directory
         self._seed = seed
-        self._deployment = Deployment(output_directory / "network", replica_count)
+        self._deployment = Deployment(output_directory / "network", replica_count, has_witnesses)
         self._processes: list[Process] = []
+        self._outages: list[tuple[float, float]] = []
 
     def run_and_check(self, duration: float, user_count: int) -> str:
         """Write record.json and verdict.json into the output directory, and return a summary."""
@@ -147,21 +155,33 @@ class Audit:
             trials = [self._deployment.enter_context(
                 kind(self._directory / f"{name}{index}", self._deployment, self._seed))
                 for name, kind in TRIAL_KINDS.items() for index in indexes]
+            if self._deployment.has_witnesses:
+                trials += [self._deployment.enter_context(OutageTrials(
+                    self._directory / f"outage{index}", self._deployment, self._seed, change))
+                    for index, change in enumerate(CHANGES)]
             self._run_phases(injector, devices, trials, duration)
         workloads: list[Device | Trials] = [*devices, *trials]
         record = Record(
             self._processes + [process for workload in workloads for process in workload.records],
-            injector.periods, [takeover for trial in trials for takeover in trial.takeovers])
+            injector.periods, [takeover for trial in trials for takeover in trial.takeovers],
+            [exclusion for trial in trials for exclusion in trial.exclusions])
         (self._directory / "record.json").write_text(json.dumps(
             {"faults": record.faults, "fault_steps": injector.steps, "stalls": stalls,
              "wall_clock_offset": time.time() - read_clock(), "takeovers": record.takeovers,
+             "exclusions": record.exclusions, "outages": self._outages,
              "processes": record.processes}, default=vars))
         check_record(record, self.verdict)
+        outage_ring_count = sum(start_time < ring.time < end_time
+                                for _, ring in record.list_events("ringing")
+                                for start_time, end_time in self._outages)
+        if self._outages:
+            self.verdict.check_rule("availability.witnesses_permit_a_ring", outage_ring_count > 0)
         (self._directory / "verdict.json").write_text(json.dumps(vars(self.verdict)))
         fault_counts = collections.Counter(sorted(fault.name for fault in record.faults))
         longest_stalls = {source: round(max((delay for _, delay in samples), default=0.0), 2)
                           for source, samples in stalls.items()}
         return (f"Faults: {dict(fault_counts)}\nLongest stalls in seconds: {longest_stalls}\n"
+                f"Rings while no replica served: {outage_ring_count}\n"
                 + self.verdict.format_table())
 
     def _start_user(self, user: str, *options: str) -> RecordedPeer:
@@ -191,12 +211,17 @@ class Audit:
         inbox_changes = self._deployment.enter_context(
             InboxChanges(self._directory / "inboxes", self._deployment))
         process_faults = ProcessFaults(injector)
-        network_faults = NetworkFaults(injector, [device.host for device in devices]
-                                       + [host for trial in trials for host in trial.hosts])
+        hosts = [device.host for device in devices] + [host for trial in trials
+                                                       for host in trial.hosts]
+        network_faults = NetworkFaults(injector, hosts)
+        outage_faults = self._list_outage_faults(injector, process_faults, hosts)
 
         def run_faults() -> None:
             minor_faults = process_faults.minor_faults + network_faults.minor_faults
             major_faults = process_faults.major_faults + network_faults.major_faults
+            if outage_faults:
+                injector.run_faults([], outage_faults, OUTAGE_SHARE * duration, MIN_OUTAGE_INTERVAL)
+                major_faults += outage_faults
             injector.run_faults(minor_faults, major_faults, (1 - MINOR_FAULT_SHARE) * duration)
             injector.run_faults(minor_faults, [], MINOR_FAULT_SHARE * duration)
 
@@ -206,6 +231,8 @@ class Audit:
             with check_assertions(self.verdict, "recovery.operator_is_served"):
                 account_changes.check_changes(self.verdict)
                 inbox_changes.check_changes(self.verdict)
+                for trial in trials:
+                    trial.check_changes(self.verdict)
         if self._is_network_usable():
             check_convergence(devices, self.verdict)
         if self._is_network_usable():
@@ -214,6 +241,15 @@ class Audit:
             with check_assertions(self.verdict, "call_continuity.relayed_call_survives"):
                 assert not peer.list_events("call_ended"), peer.list_events("call_ended")
                 wait_for_audio(peer)
+
+    def _list_outage_faults(self, injector: FaultInjector, process_faults: ProcessFaults,
+                            device_hosts: list[Host]) -> list[Fault]:
+        if not self._deployment.has_witnesses:
+            return []
+        contacts = [self._start_user(user) for user in ("contact0", "contact1")]
+        outage_faults = OutageFaults(injector, process_faults, device_hosts, contacts, self.verdict)
+        self._outages = outage_faults.outages
+        return outage_faults.faults
 
     def _is_network_usable(self) -> bool:
         return all(rule.startswith("availability.") for rule in self.verdict.violations)

@@ -19,6 +19,9 @@ MAX_UPTIME_AFTER_REBOOT = 20
 DELAY_DEVICE = "delay"
 # Also the number of the routing table of the packets that have this mark.
 DELAY_MARK = 1
+ROUTE_MATCH = "ip saddr . ip daddr @routes"
+# The routes that fit one netlink message.
+MAX_BATCH_SIZE = 5000
 
 
 def is_time_namespace_entered_at_exec() -> bool:
@@ -68,9 +71,11 @@ def add_reverse_routes(routes: list[Route]) -> list[Route]:
     return routes + [(destination, source) for source, destination in routes]
 
 
-def format_route_match(routes: list[Route]) -> str:
-    pairs = ", ".join({f"{source.address} . {target.address}" for source, target in routes})
-    return f"ip saddr . ip daddr {{ {pairs} }}"
+def format_route_additions(table: str, routes: Iterable[Route]) -> list[str]:
+    """Return the nft commands that fill the set of ROUTE_MATCH."""
+    pairs = list({f"{source.address} . {target.address}" for source, target in routes})
+    return [f"add element {table} routes {{ {', '.join(pairs[index:index + MAX_BATCH_SIZE])} }}\n"
+            for index in range(0, len(pairs), MAX_BATCH_SIZE)]
 
 
 class Router:
@@ -99,7 +104,7 @@ class Router:
         if not routes:
             return contextlib.nullcontext()
         return self._apply_rule(
-            0, f"{format_route_match(routes)} numgen random mod 100 <= {percent - 1} drop")
+            0, f"{ROUTE_MATCH} numgen random mod 100 <= {percent - 1} drop", routes)
 
     def duplicate_packets(self, percent: int) -> contextlib.AbstractContextManager[None]:
         # A copy bypasses the forward hook, so it is made after every rule that drops.
@@ -109,11 +114,11 @@ class Router:
     def delay_packets(self, routes: list[Route], max_delay: float, seed: float) -> Iterator[None]:
         """Delay each packet by a random time of up to `max_delay` seconds."""
         command = [sys.executable, delay_device.__file__, DELAY_DEVICE, str(max_delay), str(seed)]
-        rule = f"iifname != {DELAY_DEVICE} {format_route_match(routes)} meta mark set {DELAY_MARK}"
+        rule = f"iifname != {DELAY_DEVICE} {ROUTE_MATCH} meta mark set {DELAY_MARK}"
         with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
             try:
                 assert process.stdout and process.stdout.readline()
-                with self._apply_rule(0, rule, "prerouting"):
+                with self._apply_rule(0, rule, routes, "prerouting"):
                     yield
                 time.sleep(max_delay)
                 assert process.poll() is None
@@ -123,12 +128,19 @@ class Router:
                 self.stalls.append((float(due_time), float(excess_delay)))
 
     @contextlib.contextmanager
-    def _apply_rule(self, priority: int, rule: str, hook: str = "forward") -> Iterator[None]:
-        table = f"table ip fault{next(self._table_indexes)}"
-        run_command(None, "nft --file -", f"""{table} {{
+    def _apply_rule(self, priority: int, rule: str, routes: Iterable[Route] = (),
+                    hook: str = "forward") -> Iterator[None]:
+        table = f"ip fault{next(self._table_indexes)}"
+        batches = format_route_additions(table, routes) or [""]
+        batches[0] = (f"table {table} {{ set routes {{ type ipv4_addr . ipv4_addr; }}; }}\n"
+                      + batches[0])
+        # The rule comes last, so that all routes fail at once.
+        batches[-1] += f"""table {table} {{
             chain {hook} {{ type filter hook {hook} priority {priority}; {rule}; }}
-        }}""")
+        }}"""
+        for batch in batches:
+            run_command(None, "nft --file -", batch)
         try:
             yield
         finally:
-            run_command(None, f"nft delete {table}")
+            run_command(None, f"nft delete table {table}")

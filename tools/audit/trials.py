@@ -11,10 +11,11 @@ from pathlib import Path
 from audit.deployment import Deployment, list_hosts
 from audit.faults import RECOVERY_TIMEOUT
 from audit.logins import LOGIN_RESOLUTION, is_login_result
-from audit.record import Process, Takeover
+from audit.record import Exclusion, Process, Takeover
 from audit.recorder import RecordedPeer
 from audit.takeovers import STALE_PRESENCE, TAKEOVER_DEADLINE
 from audit.topology import Host, add_reverse_routes, list_routes
+from audit.verdict import Verdict
 from driver import REPLY_DEADLINE, make_password, read_clock
 
 # A contact's supernode polls the index every 10 s.
@@ -33,6 +34,7 @@ class Trials(contextlib.ExitStack):
         self.hosts = [deployment.router.add_host() for _ in range(host_count)]
         self.records: list[Process] = []
         self.takeovers: list[Takeover] = []
+        self.exclusions: list[Exclusion] = []
         self._user = directory.name
         self._directory = directory
         self._deployment = deployment
@@ -48,6 +50,9 @@ class Trials(contextlib.ExitStack):
         while not stop_event.wait(self._random.uniform(0, 1)):
             with contextlib.ExitStack() as cleanup:
                 self._run_trial(cleanup)
+
+    def check_changes(self, verdict: Verdict) -> None:
+        """Read back, after the faults, what the trials have left in the directory."""
 
     def _run_trial(self, cleanup: contextlib.ExitStack) -> None:
         raise NotImplementedError
