@@ -115,7 +115,8 @@ class Router:
         """Delay each packet by a random time of up to `max_delay` seconds."""
         command = [sys.executable, delay_device.__file__, DELAY_DEVICE, str(max_delay), str(seed)]
         rule = f"iifname != {DELAY_DEVICE} {ROUTE_MATCH} meta mark set {DELAY_MARK}"
-        with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
+        # A session is a scheduler autogroup, so it does not share one CPU quota with all devices.
+        with subprocess.Popen(command, stdout=subprocess.PIPE, start_new_session=True) as process:
             try:
                 assert process.stdout and process.stdout.readline()
                 with self._apply_rule(0, rule, routes, "prerouting"):
