@@ -13,7 +13,7 @@ from typing import Any
 import pytest
 
 from audit.checker import check_record, check_rings, check_sessions
-from audit.record import Event, FaultPeriod, Process, Record, Request, Takeover
+from audit.record import Event, Exclusion, FaultPeriod, Process, Record, Request, Takeover
 from audit.topology import is_time_namespace_entered_at_exec
 from audit.verdict import Verdict
 from driver import REPOSITORY, Message, make_epoch
@@ -192,6 +192,33 @@ def test_checker_judges_the_end_of_a_replaced_session(
         [f"single_session.replaced_{expected_rule}"] if expected_rule else [])
 
 
+@pytest.mark.parametrize("expected_rule, ends_session, steps", [
+    (None, True, [("new", make_event(19, "ringing", call_id=7, user="bob"))]),
+    (None, True, [("new", make_event(21, "ringing", call_id=7, user="eve"))]),
+    ("no_stale_ring.after_change", False,
+     [("new", make_event(21, "ringing", call_id=7, user="bob"))]),
+    ("no_stale_ring.after_change", True,
+     [("bob", make_event(21, "ringing", call_id=7, user="ann"))]),
+    (None, False, [("bob", make_event(21, "ringing", call_id=7, user="ann"))]),
+    ("single_session.ended_session_stays_ended", True,
+     [("new", make_event(21, "signed_in", epoch=4))]),
+    (None, False, [("new", make_event(21, "signed_in", epoch=4))]),
+])
+def test_checker_judges_rings_after_an_acknowledged_change(
+        expected_rule: str | None, ends_session: bool, steps: list[Step]) -> None:
+    exclusions = [Exclusion("change", "ann", "bob", 20, ends_session)]
+    assert list_violated_rules(steps, exclusions=exclusions) == (
+        [expected_rule] if expected_rule else [])
+
+
+@pytest.mark.parametrize("time, name, is_valid", [
+    (5, "A", True), (5, "", True), (5, "B", False), (2.5, "A", False)])
+def test_ring_shows_only_a_name_that_the_caller_may_have_set(time: float, name: str,
+                                                             is_valid: bool) -> None:
+    ring = make_event(time, "ringing", call_id=7, user="ann", display_name=name)
+    assert list_violated_rules([("bob", ring)]) == ([] if is_valid else ["durability.display_name"])
+
+
 def test_delay_device_reports_a_late_packet() -> None:
     sender, device = socket.socketpair(type=socket.SOCK_DGRAM)
     device.setblocking(False)
@@ -218,6 +245,6 @@ def test_short_audit_finds_no_violation(tmp_path: Path) -> None:
     # The shell sends the summary to standard error, which pytest shows after a failure.
     run_in_namespaces("sh", "-c", '"$@" >&2', "-", sys.executable,
                       REPOSITORY / "tools/run_audit.py", "--in-namespaces", "--seconds", 20,
-                      "--users", 4, "--out", tmp_path / "audit")
+                      "--users", 4, "--no-witnesses", "--out", tmp_path / "audit")
     checked_counts = json.loads((tmp_path / "audit/verdict.json").read_text())["checked_counts"]
     assert checked_counts["availability.after_fault"] and checked_counts["durability.contact"]
