@@ -56,7 +56,7 @@ tl::expected<LogDate, ErrorCode> date_command(const LogDate& now, Duration log_d
   // that follows a grant is never refused. A renewal loses a tie, or two logins could displace each
   // other for ever.
   const bool is_newer = is_renewal
-                            ? date.time + missed_time > stored_time
+                            ? is_dated_after(date, *stored)
                             : std::max(now.time - age, time_min) + missed_time >= stored_time;
   const bool was_dated_newer = is_renewal && request.clock_era() >= stored_era &&
                                request.clock_era() < now.era && earlier_time > stored_time;

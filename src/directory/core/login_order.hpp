@@ -21,6 +21,10 @@ tl::expected<LogDate, ErrorCode> date_command(const LogDate& now, Duration log_d
                                               const proto::ChallengeRequest& request,
                                               const std::optional<StoredLogin>& stored);
 
+inline bool is_dated_after(const LogDate& date, const StoredLogin& stored) {
+  return date.time + stored.missed_time.value_or(0s) > stored.date.time;
+}
+
 /// Whether the command that date_command has dated at `date` may yet have preceded `stored`.
 inline bool has_uncertain_order(const LogDate& date, const proto::ChallengeRequest& request,
                                 const StoredLogin& stored) {

@@ -328,7 +328,11 @@ void SignInService::answer_challenge_request(TimePoint now, const PendingAccount
   response.mutable_challenge()->set_tag(tag.data(), tag.size());
   response.mutable_challenge()->set_admission_token(&token, sizeof(token));
   response.set_login_tag(to_underlying(derive_login_tag(owner_id)));
-  response.mutable_challenge()->set_hold_ms((now - pending.arrival_time) / 1ms);
+  // A first challenge also passes if only its wait makes it newer than `stored`. That wait is then
+  // an error of the order, so the client must count it, and fetch another challenge if it is long.
+  if (!stored || is_dated_after(*date, *stored)) {
+    response.mutable_challenge()->set_hold_ms((now - pending.arrival_time) / 1ms);
+  }
   response.mutable_challenge()->set_clock_era(date->era);
   response.mutable_challenge()->set_command_time_ns(date->time.count());
   response.mutable_challenge()->set_has_uncertain_order(

@@ -307,6 +307,37 @@ TEST_F(LoginOrderTest, SlowPathCostsOnlyASecondChallengeWithoutARecentLogin) {
   EXPECT_FALSE(newer.run_command(sign_in).error);
 }
 
+// The older login's first challenge waits for the log for longer than the two logins are apart.
+TEST(HeldChallengeTest, WaitForTheLogDoesNotMakeLoginLookNewer) {
+  for (const Duration stall : {1200ms, 1600ms, 2000ms, 2500ms, 3000ms}) {
+    DirectoryWorld world;
+    SessionDevice& older = world.add_device();
+    SessionDevice& newer = world.add_device();
+    std::size_t allowed_count = 0;
+    world.network.filter = [&](const Packet& packet) {
+      if (packet.source != older.host.address) {
+        return true;
+      }
+      const bool is_request =
+          directory::has_type(packet.datagram, directory::DatagramType::password_request);
+      return is_request && allowed_count > 0 && allowed_count-- > 0;
+    };
+    older.start_command(world.make_sign_in("ann"));
+    world.network.run_for(1s);
+    ASSERT_FALSE(newer.run_command(world.make_sign_in("ann")).error);
+    world.network.run_until([&] { return !older.events.empty(); }, reply_deadline);
+    allowed_count = 1;
+    world.network.run_until([&] { return allowed_count == 0; }, 1min);
+    world.cluster.log_faults.loss_probability = 1;
+    world.network.filter = nullptr;
+    world.network.run_for(stall);
+    world.cluster.log_faults.loss_probability = 0;
+    world.network.run_for(90s);
+    EXPECT_TRUE(world.can_ring(newer)) << stall / 1ms << " ms";
+    EXPECT_FALSE(world.can_ring(older)) << stall / 1ms << " ms";
+  }
+}
+
 TEST_F(LoginOrderTest, SlowLogDoesNotMakeLoginLookNewer) {
   cut_off_device(older);
   older.start_command(sign_in);
