@@ -27,7 +27,7 @@ def main() -> int:
     parser.add_argument("--users", type=int, default=12, help="each has three devices [12]")
     parser.add_argument("--replicas", type=int, choices=[3, 4, 5, 6], default=3)
     parser.add_argument("--no-witnesses", action="store_true",
-                        help="too few supernodes for a roster, and no long directory outages")
+                        help="run no candidates, and so no witnesses and no long directory outages")
     parser.add_argument("--in-namespaces", action="store_true", help=argparse.SUPPRESS)
     arguments = parser.parse_args()
     if not 2 <= arguments.users <= MAX_USER_COUNT:

@@ -1,7 +1,10 @@
 """Replicas and supernodes, each on its own host, set up with the documented commands."""
 
 import contextlib
+import hashlib
 import json
+import re
+import struct
 import threading
 from dataclasses import dataclass
 from pathlib import Path
@@ -13,8 +16,8 @@ from driver import (CEDARLINE, START_TIMEOUT, Argument, run_cedarline, run_proce
 
 # A client attaches to three, so that two clients often share none.
 SUPERNODE_COUNT = 8
-# A roster has 31 members, and the rest can replace some.
-SUPERNODE_COUNT_WITH_WITNESSES = 40
+# A roster has 31 members, and prefers candidates to supernodes.
+CANDIDATE_COUNT = 32
 SUPERNODE_PORT = 7500
 PASSWORD_MEMORY_KIB = 16_384
 
@@ -30,6 +33,15 @@ class Node:
 
 def list_hosts(nodes: list[Node]) -> list[Host]:
     return [node.host for node in nodes]
+
+
+def write_uptime_history(state_directory: Path) -> None:
+    """Store four clean runs of ten days, which make a reachable peer a candidate."""
+    runs = [struct.pack("<I?", 10 * 86_400, False)] * 4
+    record = struct.pack("<B11xB", 3, len(runs)) + b"".join(runs) + bytes(11)
+    state_directory.mkdir(0o700)
+    (state_directory / "uptime-history").write_bytes(
+        record + hashlib.blake2b(record, digest_size=32).digest())
 
 
 class Deployment(contextlib.ExitStack):
@@ -53,10 +65,13 @@ class Deployment(contextlib.ExitStack):
             self._health_endpoints.append(replica)
             self.replicas.append(Node(host, ["directory", "--config", replica.config_file],
                                       replica.data_directory, replica.log_file))
-        supernode_count = SUPERNODE_COUNT_WITH_WITNESSES if has_witnesses else SUPERNODE_COUNT
-        self.supernodes = [self._configure_supernode(directory / f"supernode-{index}")
-                           for index in range(supernode_count)]
-        self.nodes = self.replicas + self.supernodes
+        self.supernodes = [self._configure_peer(directory / f"supernode-{index}", "always")
+                           for index in range(SUPERNODE_COUNT)]
+        self.candidates = [self._configure_peer(directory / f"candidate-{index}", "automatic")
+                           for index in range(CANDIDATE_COUNT if has_witnesses else 0)]
+        for node in self.candidates:
+            write_uptime_history(node.data_directory)
+        self.nodes = self.replicas + self.supernodes + self.candidates
 
     def start_replicas(self) -> None:
         for node in self.replicas:
@@ -68,6 +83,8 @@ class Deployment(contextlib.ExitStack):
             self.start_node(node)
         wait_until(lambda: all('"role":"supernode"' in node.log_file.read_text()
                                for node in self.supernodes), START_TIMEOUT)
+        for node in self.candidates:
+            self.start_node(node)
         if self.has_witnesses:
             wait_until(self.has_witness_coverage, START_TIMEOUT)
 
@@ -82,17 +99,22 @@ class Deployment(contextlib.ExitStack):
         status = run_cedarline("status", "--network", self.network_file, "--json")
         return bool(json.loads(status.stdout)["witness_coverage"] == 1)
 
+    def list_serving_peers(self) -> list[Node]:
+        return self.supernodes + [
+            node for node in self.candidates
+            if re.findall(r'"role":"(\w+)"', node.log_file.read_text())[-1:] == ["supernode"]]
+
     def find_leader(self) -> Node:
         """Return the first replica if none leads."""
         return next((node for node, endpoint in zip(self.replicas, self._health_endpoints)
                      if endpoint.get_health().get("is_leader")), self.replicas[0])
 
-    def _configure_supernode(self, state_directory: Path) -> Node:
+    def _configure_peer(self, state_directory: Path, supernode_mode: str) -> Node:
         host = self.router.add_host()
         account_file = state_directory.with_suffix(".toml")
         account_file.touch(0o600)
         account_file.write_text(f'user = "{state_directory.name}"\npassword = "supernode"\n')
         return Node(host, ["peer", "--json", "--network", self.network_file, "--state-dir",
-                           state_directory, "--account-file", account_file, "--supernode", "always",
-                           "--listen", f"{host.address}:{SUPERNODE_PORT}"],
+                           state_directory, "--account-file", account_file, "--supernode",
+                           supernode_mode, "--listen", f"{host.address}:{SUPERNODE_PORT}"],
                     state_directory, state_directory.with_suffix(".log"))

@@ -5,7 +5,7 @@ import itertools
 import time
 from collections.abc import Iterator
 
-from audit.deployment import list_hosts
+from audit.deployment import Node, list_hosts
 from audit.faults import SERVICE_CHECK_INTERVAL, SERVICE_DEADLINE, Fault, FaultInjector
 from audit.process_faults import ProcessFaults, list_processes, pause_processes
 from audit.recorder import RecordedPeer
@@ -36,34 +36,38 @@ class OutageFaults:
         # The periods in which no replica served.
         self.outages: list[tuple[float, float]] = []
         self.faults: list[Fault] = [self._stop_directory, self._cut_off_directory,
-                                    self._stop_directory_in_storm, self._split_network]
+                                    self._stop_directory_in_storm, self._split_network,
+                                    self._stop_directory_and_pool]
         for peer, contact in itertools.permutations(contacts):
             peer.run_command("add_contact", user=contact.record.user)
 
     def _stop_directory(self) -> None:
-        with self._run_outage(self._process_faults.stop_nodes(self._deployment.replicas, [])):
-            pass
+        self._run_outage(self._process_faults.stop_nodes(self._deployment.replicas, []), [])
 
     def _cut_off_directory(self) -> None:
         replicas, router = self._deployment.replicas, self._deployment.router
         routes = add_reverse_routes(list_routes(list_hosts(replicas), router.hosts))
-        with self._run_outage(router.drop_packets(routes) if self._random.random() < 0.5
-                              else pause_processes(list_processes(replicas))):
-            pass
+        self._run_outage(router.drop_packets(routes) if self._random.random() < 0.5
+                         else pause_processes(list_processes(replicas)), [])
 
     def _stop_directory_in_storm(self) -> None:
-        supernodes = self._deployment.supernodes
-        victims = self._random.sample(supernodes, int(STORM_FRACTION * len(supernodes)))
-        with (self._run_outage(self._process_faults.stop_nodes(self._deployment.replicas, [])),
-              self._process_faults.stop_nodes(victims, [])):
-            self._injector.wait_during_fault()
+        self._run_outage(self._process_faults.stop_nodes(self._deployment.replicas, []),
+                         self._choose_peers(STORM_FRACTION))
+
+    def _stop_directory_and_pool(self) -> None:
+        """The supernodes lose their takeover notices, so only witnesses know of a replacement."""
+        self._run_outage(self._process_faults.stop_nodes(self._deployment.replicas, []),
+                         self._deployment.list_serving_peers())
+
+    def _choose_peers(self, share: float) -> list[Node]:
+        return [node for nodes in (self._deployment.supernodes, self._deployment.candidates)
+                for node in self._random.sample(nodes, int(share * len(nodes)))]
 
     def _split_network(self) -> None:
         """The island has up to half of the replicas. At exactly half, neither side has a quorum."""
-        replicas, supernodes = self._deployment.replicas, self._deployment.supernodes
+        replicas = self._deployment.replicas
         nodes = (self._random.sample(replicas, self._random.randint(0, len(replicas) // 2))
-                 + self._random.sample(supernodes,
-                                       int(self._random.choice(ISLAND_SHARES) * len(supernodes))))
+                 + self._choose_peers(self._random.choice(ISLAND_SHARES)))
         self._injector.log_step("island", nodes)
         island = list_hosts(nodes) + [host for host in self._device_hosts
                                       if self._random.random() < 0.5]
@@ -79,20 +83,23 @@ class OutageFaults:
         yield
         self._deployment.outage_event.clear()
 
-    @contextlib.contextmanager
-    def _run_outage(self, outage: contextlib.AbstractContextManager[None]) -> Iterator[None]:
-        """Run the block in `outage`, and then check that calls and presence go on."""
+    def _run_outage(self, outage: contextlib.AbstractContextManager[None],
+                    restarted_nodes: list[Node]) -> None:
+        """Check that calls and presence go on during `outage`."""
         # Witnesses that have restarted since the last renewal of their leases cannot vouch.
         has_witnesses = self._deployment.has_witness_coverage()
-        with outage, self._announce_outage():
+        with outage:
             start_time = read_clock()
             end_time = start_time + self._random.choice(OUTAGE_DURATIONS)
-            yield
-            self._check_presence()
-            while read_clock() < end_time:
-                if has_witnesses:
-                    self._check_ring()
-                time.sleep(1)
+            if restarted_nodes:
+                with self._process_faults.stop_nodes(restarted_nodes, []):
+                    self._injector.wait_during_fault()
+            with self._announce_outage():
+                self._check_presence()
+                while read_clock() < end_time:
+                    if has_witnesses:
+                        self._check_ring()
+                    time.sleep(1)
             self.outages.append((start_time, read_clock()))
 
     def _check_presence(self) -> None:

@@ -20,6 +20,8 @@ CALLER_REFUSALS = ("block_user", "set_call_policy")
 # The last has no change: the callee is off, and must find the call in its inbox.
 CHANGES = (*SESSION_ENDS, *CALLER_REFUSALS, "missed_call")
 DIAL_COUNT = 3
+# Before and after the device has stored its supernodes.
+SESSION_AGES = (0.0, 3.0, 3.0)
 POLL_INTERVAL = 0.1
 
 
@@ -54,6 +56,7 @@ class OutageTrials(Trials):
         send_login(device)
         if not wait_for_login(device):
             return
+        time.sleep(self._random.choice(SESSION_AGES))
         if self._change in SESSION_ENDS:
             self._try_ended_session(cleanup, device)
         elif self._change in CALLER_REFUSALS:
@@ -69,9 +72,10 @@ class OutageTrials(Trials):
         if self._random.random() < 0.5:
             device.try_command("add_contact", user=party)
             self._party.try_command("add_contact", user=user)
-        # The stored lists let it ring without the directory, and the ring leaves it a permit.
+        # The stored lists let it ring without the directory. A ring makes the party get a notice.
         device.try_command("list_contacts")
-        self._dial(device, party)
+        if self._random.random() < 0.3:
+            self._dial(device, party)
         with contextlib.ExitStack() as absence:
             fault = self._random.choice(["killed", "frozen", "isolated"])
             if fault == "killed":

@@ -55,6 +55,8 @@ class ProcessFaults:
             self._pause_replicas, self._kill_supernodes, self._pause_supernodes,
             self._interrupt_recovery, self._fail_minority_in_outage, self._fail_minority_in_outage,
             self._restart_without_absent_replicas]
+        if injector.deployment.candidates:
+            self.major_faults += [self._kill_candidates, self._pause_candidates]
         if len(self._replicas) % 2 == 0:
             self.major_faults.append(self._restart_all_but_one_replica)
         for replica in self._replicas:
@@ -121,6 +123,13 @@ class ProcessFaults:
 
     def _kill_supernodes(self) -> None:
         self._restart_nodes(self._injector.choose_subset(self._supernodes), [])
+
+    def _kill_candidates(self) -> None:
+        self._restart_nodes(self._injector.choose_subset(self._injector.deployment.candidates), [])
+
+    def _pause_candidates(self) -> None:
+        self._pause_processes(
+            list_processes(self._injector.choose_subset(self._injector.deployment.candidates)))
 
     def _kill_etcd(self) -> None:
         signal_processes(self._choose_etcd_processes(), signal.SIGKILL)
