@@ -65,10 +65,12 @@ struct NoticeRoute {
   bool operator==(const NoticeRoute&) const = default;
 };
 
-/// A dial that its callee has neither answered nor declined, as one of its ends saw it.
+/// A dial that has not connected both of its ends, as one of them saw it.
 struct MissedDial {
   UserId other_user{};
   bool is_incoming = false;
+  /// The callee has answered or declined, which the caller may not know. This voids its report.
+  bool is_handled = false;
   /// Equal at both ends. A call_id is the application's choice, and may repeat.
   std::uint64_t dial_id = 0;
   MissedCallReason reason{};

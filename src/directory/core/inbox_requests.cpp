@@ -32,6 +32,7 @@ void build_inbox_command(const Request& request, const HostServices& host,
         proto::MissedCallReport& copy = *command.mutable_report_missed_calls()->add_reports();
         copy.set_other_user(report.other_user());
         copy.set_is_incoming(report.is_incoming());
+        copy.set_is_handled(report.is_handled());
         copy.set_dial_id(report.dial_id());
         copy.set_reason(report.reason());
         copy.set_age_seconds(report.age_seconds());

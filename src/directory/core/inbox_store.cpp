@@ -11,11 +11,19 @@ using Query = proto::InboxQuery;
 
 /// Enough to recognize the second report of every call that the list can hold.
 constexpr int dial_ids_max = 128;
+constexpr int admissions_max = 100;
 /// InboxPage::next_number with its tag.
 constexpr std::size_t next_number_size_max = 11;
 
 StoreKey encode_inbox_key(UserId user) {
   return encode_store_key(KeyPrefix::inbox, to_underlying(user));
+}
+
+void append_bounded(auto& list, auto element, int size_max) {
+  if (list.size() >= size_max) {
+    list.erase(list.begin());
+  }
+  list.Add(std::move(element));
 }
 
 std::vector<const proto::StoredEntry*> select_entries(const proto::StoredInbox& inbox,
@@ -134,6 +142,29 @@ bool InboxStore::accepts_missed_call(UserId callee, UserId caller, std::int64_t 
          !accounts_.refuses_calls(callee, caller);
 }
 
+void InboxStore::add_admission(UserId user, UserId caller, std::int64_t unix_time) {
+  proto::StoredInbox inbox = load_inbox(user);
+  erase_entries(*inbox.mutable_admissions(), [&](const proto::StoredAdmission& earlier) {
+    return UserId{earlier.caller()} == caller;
+  });
+  proto::StoredAdmission admission;
+  admission.set_caller(to_underlying(caller));
+  admission.set_unix_time(unix_time);
+  append_bounded(*inbox.mutable_admissions(), std::move(admission), admissions_max);
+  store_inbox(user, inbox);
+}
+
+// A report's age is rounded down, so `dial_time` is never before the second of the dial.
+bool InboxStore::was_excluded(const proto::StoredInbox& inbox, UserId callee, UserId caller,
+                              std::int64_t dial_time) const {
+  return std::ranges::any_of(inbox.admissions(), [&](const proto::StoredAdmission& admission) {
+    const UserId admitted{admission.caller()};
+    return dial_time < admission.unix_time() &&
+           (admitted == caller ||
+            (admitted == get_strangers_id() && !accounts_.grants_access(callee, caller)));
+  });
+}
+
 void InboxStore::apply_reports(UserId reporter, const proto::MissedCallReports& reports,
                                std::int64_t unix_time) {
   for (const proto::MissedCallReport& report : reports.reports()) {
@@ -147,15 +178,21 @@ void InboxStore::apply_reports(UserId reporter, const proto::MissedCallReports& 
     proto::StoredInbox inbox = load_inbox(callee);
     auto& dial_ids = *inbox.mutable_dial_ids();
     const std::uint64_t dial_id = hash_integers(to_underlying(caller), report.dial_id());
-    if (std::ranges::count(std::as_const(dial_ids), dial_id) > 0) {
+    auto& calls = *inbox.mutable_missed_calls();
+    const bool is_handled = report.is_incoming() && report.is_handled();
+    const bool is_known = std::ranges::count(std::as_const(dial_ids), dial_id) > 0;
+    if (!is_handled && (is_known || was_excluded(inbox, callee, caller, dial_time))) {
       continue;
     }
-    if (dial_ids.size() >= dial_ids_max) {
-      dial_ids.erase(dial_ids.begin());
+    if (!is_known) {
+      append_bounded(dial_ids, dial_id, dial_ids_max);
     }
-    dial_ids.Add(dial_id);
-    auto& calls = *inbox.mutable_missed_calls();
-    calls.Add(create_entry(inbox, report.reason(), caller, dial_time));
+    if (is_handled) {
+      erase_entries(calls,
+                    [&](const proto::StoredEntry& call) { return call.dial_id() == dial_id; });
+    } else {
+      (*calls.Add() = create_entry(inbox, report.reason(), caller, dial_time)).set_dial_id(dial_id);
+    }
     if (std::cmp_greater(calls.size(), missed_calls_max)) {
       calls.erase(select_evicted_call(calls, std::mem_fn(&proto::StoredEntry::sender)));
     }

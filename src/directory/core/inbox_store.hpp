@@ -35,6 +35,9 @@ class InboxStore {
   /// The part of a write of `user` that concerns inboxes. It follows the list changes, and leaves
   /// the SessionRow of `user` as it is. Returns whether it has changed `account`.
   bool apply_write(UserId user, Account& account, const proto::Command& command);
+  /// A list change of `user` has ended the exclusion of `caller`, whose earlier dials stay
+  /// unlisted.
+  void add_admission(UserId user, UserId caller, std::int64_t unix_time);
   void erase_inbox(UserId user);
 
  private:
@@ -42,6 +45,8 @@ class InboxStore {
   proto::StoredEntry create_entry(proto::StoredInbox& inbox, proto::InboxEntryKind kind,
                                   UserId sender, std::int64_t unix_time) const;
   bool accepts_missed_call(UserId callee, UserId caller, std::int64_t unix_time) const;
+  bool was_excluded(const proto::StoredInbox& inbox, UserId callee, UserId caller,
+                    std::int64_t dial_time) const;
 
   /// The next four are in contact_requests.cpp.
   void apply_list_changes(UserId user, Account& account, const proto::Command& command);
@@ -56,9 +61,13 @@ class InboxStore {
   SessionTable& sessions_;
 };
 
+/// Returns whether a block or the call policy excludes `caller`, who may be get_strangers_id().
+inline bool is_caller_excluded(const Account& account, UserId caller) {
+  return account.blocks_strangers() ? !account.grants_access(caller) : account.has_blocked(caller);
+}
+
 /// Returns whether any entry matched.
-bool erase_entries(google::protobuf::RepeatedPtrField<proto::StoredEntry>& entries,
-                   const auto& matches) {
+bool erase_entries(auto& entries, const auto& matches) {
   const int old_size = entries.size();
   entries.erase(std::remove_if(entries.begin(), entries.end(), matches), entries.end());
   return entries.size() != old_size;

@@ -544,9 +544,13 @@ void ReplicatedState::apply_write(SessionRow& row, const proto::Command& command
   for (const proto::ListChange& change : command.change_lists().changes()) {
     const UserId target = crypto::derive_user_id(change.user_name());
     const bool had_access = account.grants_access(target);
+    const bool was_excluded = is_caller_excluded(account, target);
     // A client takes its presence key only from the result of a change that has succeeded.
     is_changed |= apply_list_change(account, change) && raise_account_offset(account);
     has_grant |= !had_access && account.grants_access(target);
+    if (was_excluded && !is_caller_excluded(account, target) && command.has_unix_time()) {
+      inboxes_.add_admission(row.user, target, command.unix_time());
+    }
   }
   // One step for the whole write, which an owner that misses the reply can then follow.
   if (has_grant) {

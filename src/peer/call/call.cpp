@@ -195,19 +195,22 @@ void Call::finish_call(TimePoint now, EndCause cause, CallEndReason reason) {
   } else {
     context.peer.emit_event(now, {.kind = EventKind::call_ended, .call_id = id_, .reason = reason});
   }
-  if (last_stage == Stage::ringing && reason != CallEndReason::rejected) {
-    handle_unanswered_ring(now, cause, reason);
+  if (last_stage == Stage::ringing ||
+      (last_stage == Stage::connected && is_incoming() &&
+       connection->get_remote_phase() != call::EndState::ANSWERED)) {
+    handle_ring_end(now, cause, reason, last_stage == Stage::connected);
   }
 }
 
-void Call::report_missed_dial(TimePoint now, const crypto::PublicKey& dial_key,
-                              MissedCallReason reason) const {
+void Call::report_dial(TimePoint now, const crypto::PublicKey& dial_key,
+                       std::optional<MissedCallReason> reason) const {
   // A call that a change of the session has ended may be another user's.
   const overlay::SessionInfo* session = context.directory.get_session();
   if (session != nullptr && session->ticket.claims.epoch == local_epoch) {
     context.peer.broadcast.handle_missed_dial(
-        now, {remote_session.user, is_incoming(), wire::Reader(dial_key).read<std::uint64_t>(),
-              reason, creation_time});
+        now,
+        {remote_session.user, is_incoming(), !reason, wire::Reader(dial_key).read<std::uint64_t>(),
+         reason.value_or(MissedCallReason{}), creation_time});
   }
 }
 

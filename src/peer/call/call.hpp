@@ -81,11 +81,13 @@ class Call {
   /// The call has ended before it rang.
   virtual void handle_setup_failure(TimePoint /*now*/, EndCause /*cause*/) {}
 
-  /// The call has ended while it rang, and its callee has not rejected it.
-  virtual void handle_unanswered_ring(TimePoint now, EndCause cause, CallEndReason reason) = 0;
-  /// `dial_key` is the ephemeral key of the invite.
-  void report_missed_dial(TimePoint now, const crypto::PublicKey& dial_key,
-                          MissedCallReason reason) const;
+  /// The call has ended while it rang, or at a callee that `is_connected` without the caller's
+  /// confirmation.
+  virtual void handle_ring_end(TimePoint now, EndCause cause, CallEndReason reason,
+                               bool is_connected) = 0;
+  /// `dial_key` is the ephemeral key of the invite. No `reason` means that the call was not missed.
+  void report_dial(TimePoint now, const crypto::PublicKey& dial_key,
+                   std::optional<MissedCallReason> reason) const;
 
   /// If the call has ended, the connection only tells the other end so.
   void open_connection(TimePoint now, const Handshake& handshake);

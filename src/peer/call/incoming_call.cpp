@@ -276,10 +276,15 @@ void IncomingCall::handle_setup_failure(TimePoint now, EndCause cause) {
   }
 }
 
-void IncomingCall::handle_unanswered_ring(TimePoint now, EndCause /*cause*/,
-                                          CallEndReason /*reason*/) {
-  if (ring_end_cause_ != call::EndState::HUNG_UP) {
-    report_missed_dial(now, caller_key_, MissedCallReason::no_answer);
+// A caller that has hung up or lost the connection before the user's reaction reports a missed
+// call.
+void IncomingCall::handle_ring_end(TimePoint now, EndCause cause, CallEndReason reason,
+                                   bool is_connected) {
+  if (is_connected || ring_end_cause_ == call::EndState::HUNG_UP ||
+      cause == call::EndState::REJECTED) {
+    report_dial(now, caller_key_, std::nullopt);
+  } else if (reason != CallEndReason::rejected) {
+    report_dial(now, caller_key_, MissedCallReason::no_answer);
   }
 }
 

@@ -53,7 +53,8 @@ class IncomingCall final : public Call {
  private:
   void update_stage(Schedule& schedule) override;
   void handle_setup_failure(TimePoint now, EndCause cause) override;
-  void handle_unanswered_ring(TimePoint now, EndCause cause, CallEndReason reason) override;
+  void handle_ring_end(TimePoint now, EndCause cause, CallEndReason reason,
+                       bool is_connected) override;
   bool has_open_answer() const override { return answer_command_.has_value(); }
   bool is_answer_confirmed(Schedule& schedule) const;
   void update_setup(Schedule& schedule);

@@ -196,7 +196,7 @@ void OutgoingCall::handle_setup_failure(TimePoint now, EndCause cause) {
   if (const auto outcome = classify_failure(now, cause)) {
     report_outcome(now, *outcome);
     if (*outcome != CallOutcome::rang) {
-      report_missed_dial(
+      report_dial(
           now, ephemeral_keys_.public_key,
           *outcome == CallOutcome::busy ? MissedCallReason::busy : MissedCallReason::offline);
     }
@@ -210,9 +210,11 @@ void OutgoingCall::handle_setup_failure(TimePoint now, EndCause cause) {
 }
 
 // Only the callee knows whether its hang-up was the user's decision or a shutdown.
-void OutgoingCall::handle_unanswered_ring(TimePoint now, EndCause cause, CallEndReason reason) {
-  if (reason != CallEndReason::remote_hung_up || cause != call::EndState::HUNG_UP) {
-    report_missed_dial(now, ephemeral_keys_.public_key, MissedCallReason::no_answer);
+void OutgoingCall::handle_ring_end(TimePoint now, EndCause cause, CallEndReason reason,
+                                   bool /*is_connected*/) {
+  if (reason != CallEndReason::rejected &&
+      (reason != CallEndReason::remote_hung_up || cause != call::EndState::HUNG_UP)) {
+    report_dial(now, ephemeral_keys_.public_key, MissedCallReason::no_answer);
   }
 }
 

@@ -25,7 +25,8 @@ class OutgoingCall final : public Call {
   void apply_remote_phase(TimePoint now) override;
   void handle_remote_end(TimePoint now, EndCause cause) override;
   void handle_setup_failure(TimePoint now, EndCause cause) override;
-  void handle_unanswered_ring(TimePoint now, EndCause cause, CallEndReason reason) override;
+  void handle_ring_end(TimePoint now, EndCause cause, CallEndReason reason,
+                       bool is_connected) override;
 
   void send_invites(Schedule& schedule, const overlay::SessionInfo& session);
   void handle_invite_reply(TimePoint now, ByteView payload);

@@ -205,7 +205,8 @@ void InboxClient::handle_timeout(TimePoint now) {
 }
 
 TimePoint InboxClient::get_read_time() const {
-  return read_time_ == no_deadline || is_reading_ || is_shutting_down_ || !session_.has_grant()
+  return read_time_ == no_deadline || is_reading_ || is_shutting_down_ || !session_.has_grant() ||
+                 reporter_.has_handled_dial(user_)
              ? no_deadline
              : std::max(read_time_, retry_time_);
 }

@@ -36,9 +36,10 @@ void MissedCallReporter::load_queue(TimePoint now) {
         std::clamp(report.unix_time(), unix_time - directory::report_age_max.count(), unix_time));
     if (report.reason() <= to_underlying(MissedCallReason::no_answer) &&
         report.reporter() != report.other_user() && queue_.size() < queue_size_max) {
-      queue_.push_back({UserId{report.reporter()},
-                        {UserId{report.other_user()}, report.is_incoming(), report.dial_id(),
-                         static_cast<MissedCallReason>(report.reason()), now - age}});
+      queue_.push_back(
+          {UserId{report.reporter()},
+           {UserId{report.other_user()}, report.is_incoming(), report.is_handled(),
+            report.dial_id(), static_cast<MissedCallReason>(report.reason()), now - age}});
     }
   }
   schedule_request(now);
@@ -52,6 +53,7 @@ Bytes MissedCallReporter::encode_queue() const {
     report.set_reporter(to_underlying(reporter));
     report.set_other_user(to_underlying(dial.other_user));
     report.set_is_incoming(dial.is_incoming);
+    report.set_is_handled(dial.is_handled);
     report.set_dial_id(dial.dial_id);
     report.set_reason(to_underlying(dial.reason));
     report.set_unix_time(to_unix_time(context_, dial.time));
@@ -92,6 +94,12 @@ void MissedCallReporter::erase_reports(UserId reporter) {
   }
 }
 
+bool MissedCallReporter::has_handled_dial(UserId reporter) const {
+  return std::ranges::any_of(queue_, [&](const Report& report) {
+    return report.reporter == reporter && report.dial.is_handled;
+  });
+}
+
 void MissedCallReporter::schedule_request(TimePoint now) {
   failure_count_ = 0;
   send_time_ = queue_.empty() ? no_deadline : now;
@@ -114,6 +122,7 @@ void MissedCallReporter::handle_timeout(TimePoint now) {
     proto::MissedCallReport& report = *request.mutable_report_missed_calls()->add_reports();
     report.set_other_user(to_underlying(queued.dial.other_user));
     report.set_is_incoming(queued.dial.is_incoming);
+    report.set_is_handled(queued.dial.is_handled);
     report.set_dial_id(queued.dial.dial_id);
     report.set_reason(static_cast<proto::InboxEntryKind>(queued.dial.reason));
     report.set_age_seconds(std::min<Duration>(now - queued.dial.time, directory::report_age_max) /
@@ -142,10 +151,10 @@ void MissedCallReporter::handle_acknowledgement(TimePoint now, const std::vector
   store_queue();
   schedule_request(now);
   for (const Report& report : reports) {
-    if (report.dial.is_incoming) {
-      context_.broadcast.handle_inbox_changed(now);
-    } else {
+    if (!report.dial.is_incoming) {
       context_.broadcast.handle_inbox_written(now, report.dial.other_user);
+    } else if (!report.dial.is_handled) {
+      context_.broadcast.handle_inbox_changed(now);
     }
   }
 }

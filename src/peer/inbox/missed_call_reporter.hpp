@@ -22,6 +22,8 @@ class MissedCallReporter {
   /// Ends the back-off, after a sign that the directory may answer.
   void schedule_request(TimePoint now);
 
+  /// Returns whether a queued report may remove an entry from the inbox of `reporter`.
+  bool has_handled_dial(UserId reporter) const;
   /// Returns whether the queue is being stored, or a first attempt is open.
   bool is_busy() const { return open_write_count_ > 0 || (is_sending_ && failure_count_ == 0); }
   void handle_timeout(TimePoint now);

@@ -105,15 +105,42 @@ TEST_F(MissedCallTest, AnsweredDeclinedAndCancelledCallsAreNotListed) {
   EXPECT_EQ(list_calls(ann), Lines{});
 }
 
-// journal/results/outside-test-account-features.md
-TEST_F(MissedCallTest, ExpectedFailureRejectionConcurrentWithTheCallersHangUpIsNotListed) {
+TEST_F(MissedCallTest, ReactionConcurrentWithTheCallersHangUpIsNotListed) {
+  for (const CommandKind kind : {reject, hang_up}) {
+    const CallId call_id = ring_ann();
+    bob->submit_command({.kind = hang_up, .call_id = call_id});
+    run_successfully(ann, {.kind = kind, .call_id = call_id});
+    network.run_for(15s);
+    EXPECT_EQ(list_calls(ann), Lines{});
+  }
+  EXPECT_EQ(count_events(), 0);
+}
+
+TEST_F(MissedCallTest, AnswerThatTheCallerMissesIsNotListed) {
   const CallId call_id = ring_ann();
-  bob->submit_command({.kind = hang_up, .call_id = call_id});
-  run_successfully(ann, {.kind = reject, .call_id = call_id});
+  cut_off_peer(*bob);
+  run_successfully(ann, {.kind = answer, .call_id = call_id});
+  run_successfully(bob, {.kind = hang_up, .call_id = call_id});
+  network.filter = nullptr;
+  network.run_for(60s);
   EXPECT_EQ(list_calls(ann), Lines{});
 }
 
-// journal/results/outside-test-account-features.md
+TEST_F(MissedCallTest, LateReportOfARejectionRemovesOnlyItsEntry) {
+  run_successfully(bob, {.kind = hang_up, .call_id = ring_ann()});
+  network.run_for(15s);
+  const CallId call_id = ring_ann();
+  cut_off_peer(*ann);
+  run_successfully(ann, {.kind = reject, .call_id = call_id});
+  run_successfully(bob, {.kind = hang_up, .call_id = call_id});
+  network.run_for(15s);
+  ann->kill_process();
+  network.filter = nullptr;
+  start_peer(ann);
+  EXPECT_EQ(list_calls(ann), Lines{"bob no_answer"});
+  EXPECT_EQ(count_events(), 1);
+}
+
 TEST_F(MissedCallTest, ExpectedFailureRetransmittedReportKeepsTheDialTime) {
   ann->kill_process();
   const std::int64_t dial_time = cluster.get_unix_time();
@@ -143,15 +170,34 @@ TEST_F(MissedCallTest, BlockedCallerLeavesNoneWithOrWithoutTheDirectory) {
   EXPECT_TRUE(bob->records[overlay::StateKey::missed_calls].empty());
 }
 
-// journal/results/outside-test-account-features.md
-TEST_F(MissedCallTest, ExpectedFailureCallerWhoWasBlockedAtTheDialIsNotListedAfterAnUnblock) {
-  run_successfully(ann, {block_user, "bob"});
+TEST_F(MissedCallTest, CallerWhoWasExcludedAtTheDialIsNotListedAfterItsAdmission) {
+  const Command contacts_only = make_policy(CallPolicy::contacts);
+  for (const auto& [exclusion, admission] : std::initializer_list<std::pair<Command, Command>>{
+           {{block_user, "bob"}, {unblock_user, "bob"}},
+           {contacts_only, make_policy(CallPolicy::anyone)},
+           {contacts_only, {add_contact, "bob"}}}) {
+    run_successfully(ann, exclusion);
+    cut_off_peer(*bob);
+    ASSERT_EQ(dial(bob, "ann"), ErrorCode::unreachable);
+    run_successfully(ann, admission);
+    network.filter = nullptr;
+    network.run_for(60s);
+    EXPECT_EQ(list_calls(ann), Lines{}) << to_string(admission.kind);
+  }
+}
+
+TEST_F(MissedCallTest, AdmissionHidesNoLaterCallAndNoneOfACallerWhoWasNotExcluded) {
+  run_successfully(ann, {add_contact, "bob"});
+  run_successfully(ann, make_policy(CallPolicy::contacts));
   cut_off_peer(*bob);
   ASSERT_EQ(dial(bob, "ann"), ErrorCode::unreachable);
+  run_successfully(ann, make_policy(CallPolicy::anyone));
   run_successfully(ann, {unblock_user, "bob"});
+  run_successfully(carl,
+                   {.kind = hang_up, .call_id = run_successfully(carl, {call, "ann"}).call_id});
   network.filter = nullptr;
   network.run_for(60s);
-  EXPECT_EQ(list_calls(ann), Lines{});
+  EXPECT_EQ(list_calls(ann), (Lines{"carl no_answer", "bob offline"}));
 }
 
 TEST_F(MissedCallTest, InvisibleCalleeGetsTheEventAndSendsTheCallerNothing) {
