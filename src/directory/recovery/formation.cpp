@@ -230,15 +230,23 @@ std::optional<std::string> find_plan_defect(const FormationPlan& plan, const Clu
   return std::nullopt;
 }
 
-/// A wrong key file can be replaced without a loss, which `recover` and `restore` would risk.
+/// A wrong key file or a full disk can be repaired without a loss, which `recover` and `restore`
+/// would risk.
 std::string describe_remedy(const ClusterView& view) {
-  const auto index = find_first_index(view.select_replicas(
-      [&](auto& status) { return is_foreign(get_key_network_id(status), view.network_id); }));
+  if (const auto index = find_first_index(view.select_replicas(
+          [&](auto& status) { return is_foreign(get_key_network_id(status), view.network_id); }))) {
+    return fmt::format(
+        "first replace the wrong key file, as this replica and replica {} have different ones",
+        *index);
+  }
+  constexpr const char* commands = "waiting for `cedarline recover` or `cedarline restore`";
+  const auto index = find_first_index(
+      view.select_replicas([](auto& status) { return status.store().has_open_failed(); }));
   return index ? fmt::format(
-                     "first replace the wrong key file, as this replica and replica {} have "
-                     "different ones",
-                     *index)
-               : "waiting for `cedarline recover` or `cedarline restore`";
+                     "first check the disk of replica {}, whose store does not open, as when that "
+                     "is full; otherwise {}",
+                     *index, commands)
+               : commands;
 }
 
 Obstacle describe_missing_replicas(const ClusterView& view, ReplicaSet missing) {

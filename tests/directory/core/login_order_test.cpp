@@ -313,21 +313,21 @@ TEST(HeldChallengeTest, WaitForTheLogDoesNotMakeLoginLookNewer) {
     DirectoryWorld world;
     SessionDevice& older = world.add_device();
     SessionDevice& newer = world.add_device();
-    std::size_t allowed_count = 0;
+    bool is_request_allowed = false;
     world.network.filter = [&](const Packet& packet) {
       if (packet.source != older.host.address) {
         return true;
       }
       const bool is_request =
           directory::has_type(packet.datagram, directory::DatagramType::password_request);
-      return is_request && allowed_count > 0 && allowed_count-- > 0;
+      return is_request && std::exchange(is_request_allowed, false);
     };
     older.start_command(world.make_sign_in("ann"));
     world.network.run_for(1s);
     ASSERT_FALSE(newer.run_command(world.make_sign_in("ann")).error);
     world.network.run_until([&] { return !older.events.empty(); }, reply_deadline);
-    allowed_count = 1;
-    world.network.run_until([&] { return allowed_count == 0; }, 1min);
+    is_request_allowed = true;
+    world.network.run_until([&] { return !is_request_allowed; }, 1min);
     world.cluster.log_faults.loss_probability = 1;
     world.network.filter = nullptr;
     world.network.run_for(stall);

@@ -677,6 +677,15 @@ TEST_F(HistoryOfThreeTest, LogThatNoStoreCanFollowWaitsForTheOperator) {
   EXPECT_TRUE(is_blocked(0));
 }
 
+TEST_F(HistoryOfThreeTest, StoreThatDoesNotOpenIsNamedBeforeAnyLossyCommand) {
+  run_service({0, 1, 2});
+  kill_replicas({0, 1, 2});
+  for (Machine& machine : tier.machines) {
+    machine.disk.store.value().has_media_error = true;
+  }
+  expect_wait({0, 1, 2}, "first check the disk of replica 0, whose store does not open");
+}
+
 TEST_F(HistoryOfThreeTest, ImportIsOnAMajorityBeforeAnyEntryIsAcknowledged) {
   commands.import_accounts({0});
   for (Machine& machine : tier.machines) {
