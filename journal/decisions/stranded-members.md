@@ -18,6 +18,6 @@ staleness, backlog and members. The scenarios are in `scenarios/cases`. No cause
 Of seeds 1 to 5, only seed 2 of `thin-pool-presence` then failed, with 83 s. [Admission](../bugs/K16.md) is for that.
 `split-group-presence` fails 1.4 to 2.6% of its calls on every seed, before and after: all of its supernodes restart within a second.
 `test_restart_of_every_supernode_fails_few_calls` is the expected failure: with 1,000 clients, and only the 40 s after the restart, 6 to 13% fail on seeds 1 to 3.
-[Cold standbys](cold-standby.md) have since made that test pass.
+[Cold standbys](cold-standby.md) have since made that test pass, but only [by luck](../bugs/pool-restart-fails-one-percent.md).
 
 **Tests.** The four of `StrandedMemberTest` failed before.
