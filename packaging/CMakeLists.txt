@@ -42,7 +42,9 @@ foreach(component IN ITEMS client directory harness)
 endforeach()
 
 set(CPACK_COMPONENT_CLIENT_DESCRIPTION "The peer, `status` and `probe`.")
-set(CPACK_DEBIAN_CLIENT_PACKAGE_DEPENDS adduser)
+# They are loaded on demand, so dpkg-shlibdeps cannot find them.
+set(loaded_libraries "libasound2, libsndfile1")
+set(CPACK_DEBIAN_CLIENT_PACKAGE_DEPENDS "adduser, ${loaded_libraries}")
 
 set(CPACK_COMPONENT_DIRECTORY_DESCRIPTION "The directory replica and the operator's commands.")
 set(CPACK_COMPONENT_DIRECTORY_DEPENDS client)
@@ -66,12 +68,14 @@ set(CPACK_COMPONENT_SUITE_DEPENDS client directory harness)
 get_target_property(library_abi_version cedarline_shared SOVERSION)
 set(CPACK_DEBIAN_LIBRARY_PACKAGE_NAME libcedarline${library_abi_version})
 set(CPACK_DEBIAN_LIBRARY_PACKAGE_SECTION libs)
+set(CPACK_DEBIAN_LIBRARY_PACKAGE_DEPENDS "${loaded_libraries}")
 set(CPACK_COMPONENT_LIBRARY_DESCRIPTION "The client library.")
 set(CPACK_DEBIAN_PACKAGE_GENERATE_SHLIBS ON)
 
 get_target_property(c_library_abi_version cedarline_c_shared SOVERSION)
 set(CPACK_DEBIAN_C_LIBRARY_PACKAGE_NAME libcedarline-c${c_library_abi_version})
 set(CPACK_DEBIAN_C_LIBRARY_PACKAGE_SECTION libs)
+set(CPACK_DEBIAN_C_LIBRARY_PACKAGE_DEPENDS "${loaded_libraries}")
 set(CPACK_COMPONENT_C_LIBRARY_DESCRIPTION "The client library's C interface.")
 
 set(CPACK_DEBIAN_DEVELOPMENT_PACKAGE_NAME libcedarline-dev)

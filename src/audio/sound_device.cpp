@@ -9,6 +9,8 @@ extern "C" {
 
 #include <fmt/format.h>
 
+#include "audio/loaded_library.hpp"
+
 namespace cedarline::audio {
 namespace {
 
@@ -24,7 +26,23 @@ std::string describe_device(const std::string& name, snd_pcm_stream_t direction)
                      name);
 }
 
-class SoundDevice final : public Source, public Sink {
+struct AlsaFunctions : LoadedLibrary {
+  AlsaFunctions() : LoadedLibrary("libasound.so.2") {}
+
+  CEDARLINE_LOAD_FUNCTION(snd_lib_error_set_local);
+  CEDARLINE_LOAD_FUNCTION(snd_pcm_avail);
+  CEDARLINE_LOAD_FUNCTION(snd_pcm_close);
+  CEDARLINE_LOAD_FUNCTION(snd_pcm_open);
+  CEDARLINE_LOAD_FUNCTION(snd_pcm_readi);
+  CEDARLINE_LOAD_FUNCTION(snd_pcm_recover);
+  CEDARLINE_LOAD_FUNCTION(snd_pcm_set_params);
+  CEDARLINE_LOAD_FUNCTION(snd_pcm_start);
+  CEDARLINE_LOAD_FUNCTION(snd_pcm_state);
+  CEDARLINE_LOAD_FUNCTION(snd_pcm_writei);
+  CEDARLINE_LOAD_FUNCTION(snd_strerror);
+};
+
+class SoundDevice final : public Source, public Sink, private AlsaFunctions {
  public:
   SoundDevice(const std::string& name, snd_pcm_stream_t direction)
       : description_(describe_device(name, direction)) {
@@ -88,7 +106,7 @@ class SoundDevice final : public Source, public Sink {
 
   std::string description_;
   int stalled_frame_count_ = 0;
-  std::unique_ptr<snd_pcm_t, decltype(&snd_pcm_close)> handle_{nullptr, snd_pcm_close};
+  std::unique_ptr<snd_pcm_t, decltype(&::snd_pcm_close)> handle_{nullptr, snd_pcm_close};
 };
 
 }  // namespace

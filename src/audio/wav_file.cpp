@@ -10,6 +10,7 @@
 
 #include <fmt/format.h>
 
+#include "audio/loaded_library.hpp"
 #include "base/result.hpp"
 
 namespace cedarline::audio {
@@ -22,7 +23,20 @@ constexpr std::chrono::hours recording_duration_max = 12h;
 constexpr std::int64_t recorded_frames_max = recording_duration_max / audio_frame_interval;
 static_assert(recorded_frames_max * sizeof(PcmFrame) < UINT32_MAX);
 
-class WavSource final : public Source {
+struct SoundFileFunctions : LoadedLibrary {
+  SoundFileFunctions() : LoadedLibrary("libsndfile.so.1") {}
+
+  CEDARLINE_LOAD_FUNCTION(sf_close);
+  CEDARLINE_LOAD_FUNCTION(sf_command);
+  CEDARLINE_LOAD_FUNCTION(sf_open);
+  CEDARLINE_LOAD_FUNCTION(sf_open_fd);
+  CEDARLINE_LOAD_FUNCTION(sf_readf_float);
+  CEDARLINE_LOAD_FUNCTION(sf_seek);
+  CEDARLINE_LOAD_FUNCTION(sf_strerror);
+  CEDARLINE_LOAD_FUNCTION(sf_write_short);
+};
+
+class WavSource final : public Source, private SoundFileFunctions {
  public:
   explicit WavSource(const std::filesystem::path& path)
       : file_(sf_open(path.c_str(), SFM_READ, &format_), sf_close),
@@ -55,7 +69,7 @@ class WavSource final : public Source {
     auto& self = *static_cast<WavSource*>(context);
     const int channel_count = self.format_.channels;
     *samples = self.samples_.data();
-    const sf_count_t count = sf_readf_float(self.file_.get(), *samples, frame_sample_count);
+    const sf_count_t count = self.sf_readf_float(self.file_.get(), *samples, frame_sample_count);
     for (sf_count_t index = 0; index < count; ++index) {
       const float* first = *samples + index * channel_count;
       self.samples_[index] =
@@ -70,7 +84,7 @@ class WavSource final : public Source {
   std::vector<float> samples_;
 };
 
-class WavSink final : public Sink {
+class WavSink final : public Sink, private SoundFileFunctions {
  public:
   explicit WavSink(const std::filesystem::path& path) : path_(path) {
     // A recording is private, and sf_open would make it readable by everyone.

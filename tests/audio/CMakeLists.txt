@@ -1,1 +1,1 @@
-cedarline_add_test(audio_test cedarline_audio)
+cedarline_add_test(audio_test cedarline_audio sndfile)

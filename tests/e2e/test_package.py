@@ -133,6 +133,10 @@ def test_client_has_no_code_of_the_directory_or_the_harness(package_directory: P
     package, = package_directory.glob("cedarline-client_*.deb")
     dependencies = subprocess.check_output(["dpkg-deb", "--field", package, "Depends"], text=True)
     assert "libsodium" in dependencies and not re.search("etcd|grpc|rocksdb|sofia", dependencies)
+    # They are loaded on demand, so dpkg-shlibdeps cannot find them.
+    assert "libasound2" in dependencies and "libsndfile1" in dependencies
+    assert not re.search("asound|sndfile", subprocess.check_output(
+        ["ldd", REPOSITORY / "build/release/bin/cedarline"], text=True))
     for program in ("cedarline", "cedarline-directory"):
         symbols = subprocess.check_output(
             ["nm", "--demangle", REPOSITORY / "build/release/bin" / program], text=True)
