@@ -174,7 +174,12 @@ CommandDescription describe_command(CommandKind kind) {
     case CommandKind::answer:
       return describe_call_control("answer", "Answer the ringing call");
     case CommandKind::reject:
-      return describe_call_control("reject", "Reject the ringing call");
+      return {.name = "reject",
+              .summary = "Reject the ringing call, optionally as busy",
+              .parameters = {&call_id},
+              .optional_parameter = &rejection_cause,
+              .handler = Handler::calls,
+              .prerequisite = Prerequisite::none};
     case CommandKind::hang_up:
       return describe_call_control("hang_up", "End the call, or cancel the dial");
     case CommandKind::set_mute:

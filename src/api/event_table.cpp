@@ -52,10 +52,15 @@ api::EventDescription api::get_description(EventKind kind) {
     case EventKind::call_ended:
       return {"call_ended",
               [](const Event& event) -> Json {
-                return {{"call_id", event.call_id}, {"reason", to_string(event.reason)}};
+                Json fields{{"call_id", event.call_id}, {"reason", to_string(event.reason)}};
+                if (event.error.code == ErrorCode::busy) {
+                  fields["cause"] = "busy";
+                }
+                return fields;
               },
               [](const Event& event) {
-                return fmt::format("Call ended: {}.", to_string(event.reason));
+                return fmt::format("Call ended: {}{}.", to_string(event.reason),
+                                   event.error.code == ErrorCode::busy ? " (busy)" : "");
               }};
     case EventKind::call_held:
       return {"call_held",

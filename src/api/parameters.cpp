@@ -39,6 +39,15 @@ Result<> set_presence(Command& command, const std::string& value) {
   return {};
 }
 
+Result<> set_rejection_cause(Command& command, const std::string& value) {
+  if (absl::AsciiStrToLower(absl::StripAsciiWhitespace(value)) != "busy") {
+    return make_error(ErrorCode::invalid_argument,
+                      "cause must be busy, not " + quote_excerpt(value));
+  }
+  command.presence = Presence::busy;
+  return {};
+}
+
 Result<> set_policy(Command& command, const std::string& value) {
   const auto choice =
       parse_enum<CallPolicy>(absl::AsciiStrToLower(absl::StripAsciiWhitespace(value)));
@@ -84,6 +93,7 @@ const Parameter presence{"presence", word, set_presence<&Command::presence>};
 const Parameter initial_presence{"presence", word, set_presence<&Command::initial_presence>};
 const Parameter policy{"policy", word, set_policy};
 const Parameter call_id{"call_id", number, set_call_id};
+const Parameter rejection_cause{"cause", word, set_rejection_cause};
 const Parameter muted{"muted", boolean, set_boolean<&Command::is_muted>};
 const Parameter held{"held", boolean, set_boolean<&Command::is_held>};
 

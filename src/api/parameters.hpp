@@ -46,6 +46,8 @@ extern const Parameter initial_presence;
 extern const Parameter policy;
 /// As a command's first parameter, the console lets it default to the latest call.
 extern const Parameter call_id;
+/// It sets Command::presence.
+extern const Parameter rejection_cause;
 extern const Parameter muted;
 extern const Parameter held;
 

@@ -158,7 +158,7 @@ void Bridge::handle_event(const Event& event) {
   } else if (event.kind == EventKind::call_held) {
     dialog_.set_hold(event.is_held);
   } else if (event.kind == EventKind::call_ended) {
-    dialog_.end_call(to_sip_status(event.reason));
+    dialog_.end_call(event.error.code == ErrorCode::busy ? 486 : to_sip_status(event.reason));
     release_line(to_string(event.reason));
   }
 }
@@ -204,7 +204,10 @@ void Bridge::handle_answer_reply(const Reply& reply) {
 void Bridge::handle_end(int status) {
   const std::string cause = status == 0 ? "BYE" : fmt::format("SIP status {}", status);
   if (stage_ == Stage::ringing_user_agent) {
-    context_.session.submit_command({.kind = CommandKind::reject, .call_id = call_id_});
+    const bool is_busy = status == 486 || status == 600;
+    context_.session.submit_command({.kind = CommandKind::reject,
+                                     .presence = is_busy ? Presence::busy : Presence::online,
+                                     .call_id = call_id_});
     release_line(cause);
   } else {
     end_call(status, cause);

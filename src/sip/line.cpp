@@ -145,7 +145,9 @@ void Line::handle_ring(const Event& ring) {
                              ? open_bridge(trunk_address ? *trunk_address : registration_->source)
                              : nullptr;
   if (bridge == nullptr) {
-    session_.submit_command({.kind = CommandKind::reject, .call_id = ring.call_id});
+    session_.submit_command({.kind = CommandKind::reject,
+                             .presence = has_target ? Presence::busy : Presence::online,
+                             .call_id = ring.call_id});
   } else if (trunk_address) {
     bridge->call_user_agent(ring,
                             fmt::format("sip:{}@{}", config_.number, to_string(*trunk_address)));

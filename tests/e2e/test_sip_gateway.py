@@ -109,6 +109,12 @@ def test_outcomes_of_a_call_from_sip(network: Network) -> None:
     bob.run_command("reject", call_id=bob.wait_for_event("ringing", user="ann")["call_id"])
     assert phone.wait_for_final_response("INVITE").status == 603
 
+    phone.dial("bob")
+    call_id = bob.wait_for_event("ringing")["call_id"]
+    assert bob.try_command("reject", call_id=call_id, cause="away")["error"] == "invalid_argument"
+    bob.run_command("reject", call_id=call_id, cause="busy")
+    assert phone.wait_for_final_response("INVITE").status == 486
+
     phone.dial("BOB")
     call_id = bob.wait_for_event("ringing")["call_id"]
     phone.send_follow_up("CANCEL")
@@ -138,11 +144,12 @@ def test_outcomes_of_a_call_to_sip(network: Network) -> None:
     phone = UserAgent(network, "ann")
     # As from behind a NAT, the Contact is not the address that the phone is reached at.
     assert phone.register(Contact=f"<sip:ann@{phone.ip}:9>").status == 200
-    for status in (603, 486):
+    for status, cause in ((603, None), (486, "busy"), (600, "busy")):
         call_id = bob.run_command("call", user="ann")["call_id"]
         phone.respond(phone.wait_for_message("INVITE"), status)
         phone.wait_for_message("ACK")
-        bob.wait_for_event("call_ended", call_id=call_id, reason="rejected")
+        event = bob.wait_for_event("call_ended", call_id=call_id, reason="rejected")
+        assert event.get("cause") == cause
 
     bob.run_command("update_profile", display_name='Böb" <sip:x>\\')
     call_id = bob.run_command("call", user="ann")["call_id"]
@@ -318,7 +325,7 @@ def test_trunks_use_their_lines_within_the_limits(network: Network) -> None:
     assert phone.register().status == 200
     dan = start_callee(network, "dan")
     call_id = dan.run_command("call", user="amy")["call_id"]
-    dan.wait_for_event("call_ended", call_id=call_id, reason="rejected")
+    dan.wait_for_event("call_ended", call_id=call_id, reason="rejected", cause="busy")
 
 
 def test_media_is_exchanged_only_with_the_phone(network: Network) -> None:

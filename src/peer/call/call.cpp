@@ -193,7 +193,11 @@ void Call::finish_call(TimePoint now, EndCause cause, CallEndReason reason) {
   if (last_stage == Stage::setup) {
     handle_setup_failure(now, cause);
   } else {
-    context.peer.emit_event(now, {.kind = EventKind::call_ended, .call_id = id_, .reason = reason});
+    Event event{.kind = EventKind::call_ended, .call_id = id_, .reason = reason};
+    if (cause == call::EndState::BUSY) {
+      event.error.code = ErrorCode::busy;
+    }
+    context.peer.emit_event(now, std::move(event));
   }
   if (last_stage == Stage::ringing ||
       (last_stage == Stage::connected && is_incoming() &&

@@ -148,8 +148,9 @@ void CallManager::control_call(TimePoint now, CommandId id, const Command& comma
     return;
   }
   context_.peer.observer.handle_reply(id, {});
-  const EndCause cause =
-      command.kind == CommandKind::reject ? call::EndState::REJECTED : call::EndState::HUNG_UP;
+  const EndCause rejection =
+      command.presence == Presence::busy ? call::EndState::BUSY : call::EndState::REJECTED;
+  const EndCause cause = command.kind == CommandKind::reject ? rejection : call::EndState::HUNG_UP;
   if (active->is_incoming()) {
     static_cast<IncomingCall*>(active)->end_ring(now, cause);
   } else {

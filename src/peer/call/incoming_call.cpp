@@ -283,6 +283,8 @@ void IncomingCall::handle_ring_end(TimePoint now, EndCause cause, CallEndReason 
   if (is_connected || ring_end_cause_ == call::EndState::HUNG_UP ||
       cause == call::EndState::REJECTED) {
     report_dial(now, caller_key_, std::nullopt);
+  } else if (cause == call::EndState::BUSY) {
+    report_dial(now, caller_key_, MissedCallReason::busy);
   } else if (reason != CallEndReason::rejected) {
     report_dial(now, caller_key_, MissedCallReason::no_answer);
   }

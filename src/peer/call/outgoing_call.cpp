@@ -212,8 +212,10 @@ void OutgoingCall::handle_setup_failure(TimePoint now, EndCause cause) {
 // Only the callee knows whether its hang-up was the user's decision or a shutdown.
 void OutgoingCall::handle_ring_end(TimePoint now, EndCause cause, CallEndReason reason,
                                    bool /*is_connected*/) {
-  if (reason != CallEndReason::rejected &&
-      (reason != CallEndReason::remote_hung_up || cause != call::EndState::HUNG_UP)) {
+  if (cause == call::EndState::BUSY) {
+    report_dial(now, ephemeral_keys_.public_key, MissedCallReason::busy);
+  } else if (reason != CallEndReason::rejected &&
+             (reason != CallEndReason::remote_hung_up || cause != call::EndState::HUNG_UP)) {
     report_dial(now, ephemeral_keys_.public_key, MissedCallReason::no_answer);
   }
 }

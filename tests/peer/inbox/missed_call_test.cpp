@@ -55,6 +55,13 @@ TEST_F(MissedCallTest, BusyCalleeGetsTheEventAlthoughTheCallerExitsAtOnce) {
   EXPECT_EQ(count_events(), 1);
 }
 
+TEST_F(MissedCallTest, RejectionAsBusyReachesTheCallerAndIsListed) {
+  run_successfully(ann, {.kind = reject, .presence = Presence::busy, .call_id = ring_ann()});
+  EXPECT_EQ(list_calls(ann), Lines{"bob busy"});
+  EXPECT_EQ(get_last_event(bob, EventKind::call_ended).reason, CallEndReason::rejected);
+  EXPECT_EQ(get_last_event(bob, EventKind::call_ended).error.code, ErrorCode::busy);
+}
+
 TEST_F(MissedCallTest, UnansweredRingIsListedOnceAlthoughBothEndsReportIt) {
   // The application may use one call_id for every call.
   for (const Duration ring_duration : {Duration(1s), peer::ring_timeout + 1s}) {
