@@ -4,7 +4,7 @@ import math
 
 from audit.durability import LIST_WRITES, check_durability
 from audit.logins import RETRIED_ERRORS, check_logins
-from audit.record import Event, Exclusion, Process, Record
+from audit.record import Event, Exclusion, Process, Record, Request
 from audit.takeovers import check_takeover
 from audit.verdict import Verdict
 from driver import REPLY_DEADLINE, Message
@@ -59,6 +59,14 @@ def check_refusals(process: Process, verdict: Verdict) -> None:
                                process.name, event)
 
 
+def get_action_time(process: Process, request: Request) -> float:
+    """An `answer` does nothing to a call that has connected, as two crossing dials do."""
+    if request.command != "answer":
+        return request.send_time
+    return min([request.send_time] + [event.time for event in process.list_events("call_connected")
+                                      if event.fields["call_id"] == request.arguments["call_id"]])
+
+
 def check_sessions(record: Record, verdict: Verdict) -> None:
     for process, request in record.list_requests("sign_in", *SESSION_COMMANDS):
         if request.outcome != "ok":
@@ -69,7 +77,8 @@ def check_sessions(record: Record, verdict: Verdict) -> None:
         elif request.command == "sign_in":
             rule, epoch = "epoch_order", request.replies[0]["epoch"]
         verdict.check_rule(f"single_session.{rule}",
-                           request.send_time < record.get_replacement_time(process.user, epoch),
+                           get_action_time(process, request)
+                           < record.get_replacement_time(process.user, epoch),
                            process.name, request)
     for grants in record.grants.values():
         for grant in grants:
