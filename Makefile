@@ -3,8 +3,8 @@ PYTHON := /usr/bin/python3
 PREFIX := /usr/local
 JOBS := $(shell nproc)
 CEDARLINE := build/release/bin/cedarline
-# On a shared disk, one test's writes delay the fsync of all others by seconds.
-CTEST := TMPDIR="$${TMPDIR:-/dev/shm}" ctest --parallel $(JOBS) --output-on-failure --no-tests=error
+CTEST := TMPDIR="$$(tools/select_test_directory.py)" \
+  ctest --parallel $(JOBS) --output-on-failure --no-tests=error
 UNIT_RESULTS := build/unit-test.xml
 SIMULATION_RESULTS := build/simulation-test.xml
 END_TO_END_RESULTS := build/end-to-end-test.xml

@@ -6,6 +6,8 @@ from pathlib import Path
 
 import pytest
 
+from select_test_directory import select_test_directory
+
 # Each takes several minutes on one worker, so a late start would leave the other workers idle.
 # test_storm.py takes twice as long as any of them.
 LONGEST_FILES = {
@@ -16,8 +18,11 @@ LONGEST_FILES = {
 
 
 def pytest_configure() -> None:
-    """Use tmpfs: on a shared disk, one test's writes delay the fsync of all others by seconds."""
-    tempfile.tempdir = os.environ.setdefault("TMPDIR", "/dev/shm")
+    tempfile.tempdir = os.environ["TMPDIR"] = select_test_directory()
+
+
+def pytest_report_header() -> str:
+    return f"temporary files: {tempfile.gettempdir()}"
 
 
 def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
