@@ -10,6 +10,10 @@ using Position = std::uint64_t;
 
 /// Suits a pool of up to 1.8 million supernodes.
 inline constexpr std::uint32_t depth_max = 11;
+/// In a view: six times the pool of 30 million clients, in 8 MiB.
+inline constexpr std::size_t members_max = 1'000'000;
+/// The leases that are copied from the roster of one group: twice its size at members_max.
+inline constexpr std::size_t roster_size_max = 1024;
 
 /// A user id is already a hash.
 constexpr Position get_position(UserId user) { return to_underlying(user); }

@@ -1,12 +1,12 @@
 #include "supernode/index/membership.hpp"
 
+#include <ranges>
+
 namespace cedarline::presence {
 namespace {
 
-/// Five times the expected pool, in 2 MiB.
-constexpr std::size_t members_max = 200'000;
-/// A roster fills at most one message. Groups have fewer members in pools of up to 100,000.
-constexpr std::size_t roster_size_max = batch_size_max / sizeof(Lease);
+/// The leases that fit in one message.
+constexpr std::size_t page_size = batch_size_max / sizeof(Lease);
 /// Bounds the traffic that false addresses in rosters can direct at third parties.
 constexpr Rate candidate_rate{.units_per_second = 20, .burst_units = 100};
 /// Of the pool gossip, and of another group's roster.
@@ -21,13 +21,13 @@ constexpr std::size_t roster_changes_max = 16;
 /// loading of a new supernode's view.
 constexpr Duration merge_delay = 45s;
 
-/// Returns the leases of `group` among `fields`, in ring order and with distinct addresses.
+/// Returns the leases of `range` among `fields`, in ring order and with distinct addresses.
 template <typename Fields>
-std::vector<Lease> read_roster(const Fields& fields, Group group) {
+std::vector<Lease> read_roster(const Fields& fields, Range range) {
   std::vector<Lease> roster;
   roster.reserve(fields.size());
   for (const auto field : fields) {
-    if (Lease{field} != Lease{} && group.contains(get_lease_position(Lease{field}))) {
+    if (Lease{field} != Lease{} && range.contains(get_lease_position(Lease{field}))) {
       roster.push_back(Lease{field});
     }
   }
@@ -121,8 +121,8 @@ std::size_t Membership::probe_group(TimePoint now, Group group, std::size_t coun
   return members.size();
 }
 
-void Membership::send_ping(TimePoint now, const Address& address, Group group,
-                           ProbeCallback callback) {
+void Membership::request_page(TimePoint now, const Address& address, Group group, Page page,
+                              ProbeCallback callback) {
   if (!callback &&
       (address == get_address(own_lease_) || open_pings_.contains({address, group.get_first()}))) {
     return;
@@ -137,10 +137,11 @@ void Membership::send_ping(TimePoint now, const Address& address, Group group,
   ping.set_depth(group.depth);
   ping.set_roster_digest(view_.compute_digest(group));
   ping.set_incarnation(get_incarnation(own_lease_));
+  ping.set_roster_first(page.first);
   messenger_.send_to_supernode(
       now, address, std::move(request),
-      [this, now, address, group, callback = std::move(callback)](TimePoint time,
-                                                                  const pb::Response* response) {
+      [this, now, address, group, page, callback = std::move(callback)](
+          TimePoint time, const pb::Response* response) {
         const auto open_ping = open_pings_.extract({address, group.get_first()});
         Candidate candidate;
         // A supernode behind a symmetric NAT answers each peer at another port, none of them its
@@ -154,7 +155,8 @@ void Membership::send_ping(TimePoint now, const Address& address, Group group,
               messenger_.send_to_supernode(time, requester, confirmation);
             }
           }
-          if (const Lease next = handle_ping_response(time, candidate.lease, group, *response);
+          if (const Lease next =
+                  handle_ping_response(time, candidate.lease, group, page, *response);
               next != Lease{}) {
             send_ping(time, get_address(next), group, callback);
             return;
@@ -241,10 +243,14 @@ pb::Response Membership::handle_ping(TimePoint now, const Address& sender,
   if (!is_roster_equal) {
     // For a third group, the sender needs only a member to ask.
     const bool is_third_group = !group.contains(own_position_) && !group.contains(position);
-    const std::vector<Lease> roster =
+    std::vector<Lease> roster =
         is_third_group ? list_selectable(now, group) : view_.list_leases(group);
-    for (const Lease lease : std::span(roster).first(
-             std::min(roster.size(), is_third_group ? sample_size : roster_size_max))) {
+    std::erase_if(roster,
+                  [&](Lease lease) { return get_lease_position(lease) < ping.roster_first(); });
+    if (!is_third_group && roster.size() > page_size) {
+      response.set_roster_next(get_lease_position(roster[page_size]));
+    }
+    for (const Lease lease : roster | std::views::take(is_third_group ? sample_size : page_size)) {
       response.add_roster(to_underlying(lease));
     }
   }
@@ -263,19 +269,29 @@ bool Membership::accept_member_message(TimePoint now, const Address& sender,
   return true;
 }
 
-Lease Membership::handle_ping_response(TimePoint now, Lease sender, Group group,
+Lease Membership::handle_ping_response(TimePoint now, Lease sender, Group group, Page page,
                                        const pb::Response& response) {
   const Position position = get_lease_position(sender);
-  std::vector<Lease> roster = read_roster(response.roster(), group);
+  const Position first = std::max(page.first, group.get_first());
+  const bool has_next_page =
+      response.roster_next() > first && response.roster_next() <= group.get_last();
+  const Range range{first, has_next_page ? response.roster_next() - 1 : group.get_last()};
+  std::vector<Lease> roster = read_roster(response.roster(), range);
   // Only a member of the group has first-hand knowledge of it.
   if (!roster.empty() && group.contains(position) && !group.contains(own_position_)) {
-    // A full roster may be truncated, and says nothing of the positions after its last one.
-    if (roster.size() >= roster_size_max) {
-      const Position last = get_lease_position(roster.back());
-      std::ranges::copy_if(view_.list_leases(group), std::back_inserter(roster),
-                           [last](Lease lease) { return get_lease_position(lease) > last; });
-    }
-    replace_roster(now, group, std::exchange(roster, {}));
+    std::vector<Lease> leases = view_.list_leases(group);
+    const auto replaced = std::ranges::remove_if(
+        leases, [range](Lease lease) { return range.contains(get_lease_position(lease)); });
+    leases.erase(replaced.begin(), replaced.end());
+    leases.insert(std::ranges::lower_bound(leases, range.first, {}, get_lease_position),
+                  roster.begin(), roster.end());
+    roster.clear();
+    leases.resize(std::min(leases.size(), roster_size_max));
+    replace_roster(now, group, leases);
+  }
+  if (const Page next{response.roster_next(), page.offset + page_size};
+      has_next_page && next.offset < roster_size_max) {
+    request_page(now, get_address(sender), group, next, {});
   }
   set_lease(now, get_address(sender), sender);
   const Duration delay = response.delay_ms() * 1ms;
@@ -306,7 +322,7 @@ void Membership::set_lease(TimePoint now, const Address& address, Lease lease) {
     std::vector<Lease> roster = view_.list_leases(group);
     std::erase(roster, previous);
     roster.push_back(lease);
-    replace_roster(now, group, read_roster(roster, group));
+    replace_roster(now, group, read_roster(roster, group.get_range()));
   }
 }
 
@@ -361,7 +377,7 @@ void Membership::handle_summary(TimePoint now, Lease member, Group group, const 
     }
     digest ^= compute_roster_digest({&lease, 1});
     if (digest == check.roster_digest() && leases.size() <= roster_size_max) {
-      replace_roster(now, member_group, read_roster(leases, member_group));
+      replace_roster(now, member_group, read_roster(leases, member_group.get_range()));
       return;
     }
   }

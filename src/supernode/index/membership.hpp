@@ -106,9 +106,20 @@ class Membership {
     std::vector<Address> requesters;
   };
 
-  void send_ping(TimePoint now, const Address& address, Group group, ProbeCallback callback = {});
+  /// The part of a roster that a ping asks for.
+  struct Page {
+    Position first = 0;
+    /// The leases in the earlier pages.
+    std::size_t offset = 0;
+  };
+
+  void send_ping(TimePoint now, const Address& address, Group group, ProbeCallback callback = {}) {
+    request_page(now, address, group, Page{}, std::move(callback));
+  }
+  void request_page(TimePoint now, const Address& address, Group group, Page page,
+                    ProbeCallback callback);
   /// Returns a member of `group` to ping next, if the sender is not one and knows one.
-  Lease handle_ping_response(TimePoint now, Lease sender, Group group,
+  Lease handle_ping_response(TimePoint now, Lease sender, Group group, Page page,
                              const pb::Response& response);
   void handle_ping_timeout(TimePoint now, const Address& address, TimePoint send_time);
   void send_indirect_pings(TimePoint now);

@@ -3,8 +3,8 @@
 namespace cedarline::presence {
 namespace {
 
-/// Four times a group's share of 8 million users, in about 30 MiB.
-constexpr std::size_t records_max = 65'536;
+/// In about 60 MiB. A group has 29,000 users at 30 million, and at most 88,000 up to members_max.
+constexpr std::size_t records_max = 131'072;
 /// At two signatures a record, about a quarter of a core.
 constexpr Rate verification_rate{.units_per_second = 2000, .burst_units = 1000};
 /// By then every member and subscriber has seen the record's final state.

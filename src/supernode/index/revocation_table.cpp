@@ -5,15 +5,19 @@
 namespace cedarline::presence {
 namespace {
 
-/// Twice a group's share of 8 million users, in about 6 MiB. Past it, the oldest entry is dropped.
+/// A group's share of 30 million users, in about 6 MiB. Past it, the oldest entry is dropped.
 constexpr std::size_t entries_max = 32'768;
 /// For all senders together. Each notice costs one signature verification.
 constexpr Rate verification_rate{.units_per_second = 200, .burst_units = 200};
-/// In datagrams: about 25 kbit/s. Each replica announces a notice through another member.
-constexpr Rate broadcast_rate{.units_per_second = 20, .burst_units = 400};
 constexpr Rate refusal_rate{.units_per_second = 10, .burst_units = 20};
 /// By then an honest server has detached the record, unless the new session has replaced it.
 constexpr Duration record_grace = 2 * handover_duration;
+
+/// In datagrams: about 25 kbit/s. Each replica announces a notice through another member.
+Rate compute_broadcast_rate(std::size_t group_size) {
+  return {.units_per_second = 20,
+          .burst_units = std::max(400.0, 4.0 * static_cast<double>(group_size))};
+}
 
 }  // namespace
 
@@ -101,9 +105,9 @@ void RevocationTable::send_notice(TimePoint now, const Address& supernode,
 }
 
 void RevocationTable::broadcast_notice(TimePoint now, const std::string& signed_notice) {
+  const Rate rate = compute_broadcast_rate(membership_.get_own_group_size());
   for (const Lease member : membership_.list_selectable(now, membership_.get_own_group())) {
-    if (member != membership_.get_own_lease() &&
-        broadcast_limiter_.try_consume(now, broadcast_rate)) {
+    if (member != membership_.get_own_lease() && broadcast_limiter_.try_consume(now, rate)) {
       send_notice(now, get_address(member), signed_notice, pb::Revocation::BROADCAST);
     }
   }
