@@ -66,7 +66,7 @@ RosterMonitor::RosterMonitor(TimePoint now, const RosterTable& table,
                        .table_progress_time = now};
   }
   if (roster.renewal_count() > 0) {
-    first_lease_time_ = now - publication_time;  // Before this replica's start.
+    first_lease_time_ = now - witness::publication_time_min;  // Before this replica's start.
   }
   update_roster(now, table);
 }

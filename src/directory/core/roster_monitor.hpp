@@ -3,11 +3,9 @@
 #include "base/rate_limiter.hpp"
 #include "directory/core/fence_runner.hpp"
 #include "directory/core/replicated_state.hpp"
+#include "protocol/witness/publication.hpp"
 
 namespace cedarline::directory {
-
-/// From a roster's first lease until supernodes have fetched it.
-inline constexpr Duration publication_time = 10s;
 
 struct OutgoingDirective {
   Address address;

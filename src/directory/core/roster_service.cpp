@@ -15,8 +15,6 @@ constexpr Duration maintenance_interval = 1s;
 constexpr Duration fence_rank_delay = 1s;
 /// The log may lose a command.
 constexpr Duration proposal_interval = 2s;
-/// Supernodes that hear of a roster only from others take longer.
-constexpr Duration retirement_delay = 2 * publication_time;
 /// Of a predecessor. Any fence quorum then includes a sound member that knows of the successor.
 constexpr std::size_t succession_quorum = witness::permit_quorum;
 /// Their signatures delay the front end's requests by about 2 ms.
@@ -25,7 +23,8 @@ constexpr std::size_t directives_per_call_max = 96;
 constexpr int listed_waits_max = 64;
 
 bool is_usable(TimePoint now, const RosterMonitor& monitor) {
-  return !monitor.get_roster().is_retiring() && monitor.get_lease_age(now) >= publication_time &&
+  return !monitor.get_roster().is_retiring() &&
+         monitor.get_lease_age(now) >= witness::publication_time_min &&
          monitor.count_signers() >= witness::permit_quorum && monitor.get_remaining_lease(now) > 0s;
 }
 
@@ -373,10 +372,13 @@ void RosterService::maintain_rosters(TimePoint now) {
 std::optional<proto::RosterCommand> RosterService::find_roster_command(TimePoint now,
                                                                        RosterMonitor& monitor) {
   const proto::LiveRoster& roster = table_.get_rosters().at(monitor.get_roster().position());
+  // Supernodes that hear of a roster only from others take longer.
+  const Duration retirement_delay =
+      (monitor.is_losing_members() ? 1 : 2) *
+      witness::compute_publication_time(state_.get_pool().get_supernode_count());
   const auto has_leases = [&](const RosterMonitor& successor) {
     return !successor.get_roster().is_retiring() &&
-           successor.get_lease_age(now) >=
-               (monitor.is_losing_members() ? publication_time : retirement_delay) &&
+           successor.get_lease_age(now) >= retirement_delay &&
            successor.count_vouchers(now) >= witness::fence_quorum;
   };
   proto::RosterCommand command;

@@ -14,6 +14,8 @@ using witness::AddressChange;
 constexpr std::uint8_t format_version = 1;
 constexpr std::size_t fingerprints_max = 280;
 constexpr std::size_t missing_changes_max = link::payload_size_max / witness::address_change_size;
+/// In bytes a second. The 512 rosters of 30 million online users are written every 100 s at most.
+constexpr double store_rate = 4096;
 
 std::uint32_t get_fingerprint(const AddressChange& change) {
   return hash_integers(wire::Reader(change.key).read<std::uint64_t>(), change.sequence);
@@ -43,8 +45,8 @@ RosterCache::RosterCache(overlay::Context& context) : context_(context) {
   is_stored_ = true;
 }
 
-void RosterCache::store_changes() {
-  if (std::exchange(is_stored_, true)) {
+void RosterCache::store_changes(TimePoint now) {
+  if (now < store_time_ || std::exchange(is_stored_, true)) {
     return;
   }
   const auto rosters = rosters_.list_rosters();
@@ -59,6 +61,8 @@ void RosterCache::store_changes() {
   for (const auto& [id, change] : changes_) {
     append_bytes(record, witness::encode_address_change(change));
   }
+  store_time_ = now + std::chrono::floor<std::chrono::seconds>(
+                          from_seconds(static_cast<double>(record.size()) / store_rate));
   context_.state_store.queue_record(overlay::StateKey::rosters, record);
 }
 
@@ -68,9 +72,22 @@ bool RosterCache::add_roster(const witness::SignedRoster& roster) {
       !rosters_.add_roster(roster)) {
     return false;
   }
-  absl::erase_if(changes_, [this](const auto& entry) { return !find_member(entry.first); });
+  erase_former_members();
   is_stored_ = false;
   return true;
+}
+
+void RosterCache::erase_former_members() {
+  if (changes_.empty()) {
+    return;
+  }
+  decltype(changes_) kept_changes;
+  for (const auto& roster : rosters_.list_rosters()) {
+    for (const witness::Member& member : roster->members) {
+      kept_changes.insert(changes_.extract(member.id));
+    }
+  }
+  changes_ = std::move(kept_changes);
 }
 
 bool RosterCache::add_change(const AddressChange& change) {
@@ -127,24 +144,40 @@ std::vector<const AddressChange*> RosterCache::shuffle_changes() const {
 }
 
 Bytes RosterCache::encode_change_fingerprints() const {
+  std::vector<std::uint32_t> fingerprints;
+  for (const auto& [id, change] : changes_) {
+    fingerprints.push_back(get_fingerprint(change));
+  }
+  std::ranges::sort(fingerprints);
+  if (fingerprints.size() >= fingerprints_max) {
+    const auto offset =
+        static_cast<std::ptrdiff_t>(context_.random.draw_below(fingerprints.size()));
+    std::ranges::rotate(fingerprints, fingerprints.begin() + offset);
+    fingerprints.resize(fingerprints_max);
+  }
   wire::Writer writer;
-  for (const AddressChange* change : shuffle_changes()) {
-    if (writer.size() < fingerprints_max * sizeof(std::uint32_t)) {
-      writer.write(get_fingerprint(*change));
-    }
+  for (const std::uint32_t fingerprint : fingerprints) {
+    writer.write(fingerprint);
   }
   return to_bytes(writer.get_view());
 }
 
 Bytes RosterCache::encode_missing_changes(ByteView fingerprints) const {
-  absl::flat_hash_set<std::uint32_t> known;
-  for (wire::Reader reader(fingerprints); reader.get_remaining_size() > 0;) {
-    known.insert(reader.read<std::uint32_t>());
-  }
+  std::vector<std::uint32_t> listed(fingerprints.size() / sizeof(std::uint32_t));
+  std::ranges::generate(listed, [reader = wire::Reader(fingerprints)]() mutable {
+    return reader.read<std::uint32_t>();
+  });
+  const absl::flat_hash_set<std::uint32_t> known(listed.begin(), listed.end());
+  const auto is_missing = [&](std::uint32_t fingerprint) {
+    // The interval of a full list may wrap around.
+    return !known.contains(fingerprint) &&
+           (listed.size() < fingerprints_max ||
+            fingerprint - listed.front() <= listed.back() - listed.front());
+  };
   Bytes missing;
   for (const AddressChange* change : shuffle_changes()) {
     if (missing.size() < missing_changes_max * witness::address_change_size &&
-        !known.contains(get_fingerprint(*change))) {
+        is_missing(get_fingerprint(*change))) {
       append_bytes(missing, witness::encode_address_change(*change));
     }
   }

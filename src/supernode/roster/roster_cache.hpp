@@ -26,14 +26,18 @@ class RosterCache {
   const witness::AddressChange* find_change(const witness::MemberId& id) const;
 
   std::uint64_t compute_change_digest() const;
-  /// Both results fit a link's payload. A random part is left out if necessary.
+  /// Both results fit a link's payload. If the fingerprints do not, they cover only a random
+  /// interval, from the first listed to the last. Of too many missing changes, random ones are
+  /// sent.
   Bytes encode_change_fingerprints() const;
   Bytes encode_missing_changes(ByteView fingerprints) const;
 
-  /// Writes the record if it has changed.
-  void store_changes();
+  /// Writes the record if it has changed, but a large one not at every change.
+  void store_changes(TimePoint now);
 
  private:
+  /// Erases the changes of the witnesses that are on no roster.
+  void erase_former_members();
   std::vector<const witness::AddressChange*> shuffle_changes() const;
 
   overlay::Context& context_;
@@ -41,6 +45,8 @@ class RosterCache {
   /// Only of the members of `rosters_`.
   absl::btree_map<witness::MemberId, witness::AddressChange> changes_;
   bool is_stored_ = true;
+  /// The earliest time of the next write.
+  TimePoint store_time_ = TimePoint::min();
 };
 
 }  // namespace cedarline::supernode

@@ -1,5 +1,6 @@
 #include "supernode/roster/roster_gossip.hpp"
 
+#include "protocol/witness/publication.hpp"
 #include "wire/protobuf.hpp"
 
 namespace cedarline::supernode {
@@ -10,12 +11,9 @@ using witness::proto::GossipRequest;
 constexpr Duration request_timeout = 3s;
 /// Queries that bring no new roster. Enough for the pages of a full map.
 constexpr int idle_queries_max = 48;
-/// In bytes. The burst holds the rosters of 8 million online users twice.
+/// In bytes. One requester, which fetches a roster in each round trip, takes about a third.
 constexpr Rate response_rate{.units_per_second = 20'000, .burst_units = 200'000};
 
-/// Spreads the fetches after a change to about 500 a second, so that gossip spares most of them.
-constexpr Duration fetch_delay_per_supernode = 2ms;
-constexpr Duration fetch_delay_max = 30s;
 constexpr Duration fetch_retransmit_interval = 500ms;
 constexpr int fetch_attempts_max = 10;
 constexpr Duration refetch_interval = 20s;
@@ -135,8 +133,7 @@ void RosterGossip::handle_directory_digest(TimePoint now, std::uint64_t digest,
   if (digest == 0 || digest == cache_.get_rosters().get_digest()) {
     fetch_.reset();
   } else if (!fetch_ && (digest != fetched_digest_ || now >= refetch_time_)) {
-    const Duration delay_max =
-        std::min(supernode_count * fetch_delay_per_supernode, fetch_delay_max);
+    const Duration delay_max = witness::compute_fetch_window(supernode_count);
     fetch_ = {digest, now + context_.random.draw_duration({}, delay_max), context_.random()};
   }
 }

@@ -66,7 +66,7 @@ void WitnessHost::handle_tick(TimePoint now, bool is_reachable, const Address& a
   if (witness_.is_member()) {
     announce_address(now, address);
   }
-  cache_.store_changes();
+  cache_.store_changes(now);
 }
 
 void WitnessHost::exchange_summaries(TimePoint now) {
