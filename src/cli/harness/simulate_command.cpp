@@ -28,6 +28,7 @@ struct SimulateArguments {
   ScenarioArguments scenario;
   std::optional<std::filesystem::path> comparison;
   std::optional<std::size_t> thread_count;
+  std::optional<Duration> settling_duration;
   std::uint64_t schedule_count = 0;
   double supernode_core_share = 0;
   harness::DrawOptions draw;
@@ -105,6 +106,7 @@ int simulate_scenario(const harness::Scenario& scenario, const SimulateArguments
   harness::SimulationOptions options = harness::get_default_simulation_options(
       scenario, arguments.scenario.get_workload_options(scenario));
   options.thread_count = arguments.thread_count.value_or(options.thread_count);
+  options.workload.settling_duration = arguments.settling_duration;
   options.supernode_core_share = arguments.supernode_core_share;
   auto next_report_time = std::chrono::steady_clock::now() + progress_interval;
   options.report_progress = [&](const harness::SimulationProgress& progress) {
@@ -178,6 +180,11 @@ void add_simulate_command(CLI::App& app) {
       .add_flag("--keep-reports", arguments->keeps_reports,
                 "Keep the scenario and the reports of schedules that pass")
       ->needs(random_faults);
+  add_duration_option(
+      command, "--settle", {1s, 12h},
+      [arguments](Duration value) { arguments->settling_duration = value; },
+      "The end of the warm-up in which no client starts: at most half of it, and by default 45s")
+      ->excludes(random_faults);
   add_compare_option(command, arguments->comparison)->excludes(random_faults);
   command.callback([arguments] { exit_on_failure(run_simulate_command(*arguments)); });
 }

@@ -80,9 +80,10 @@ Duration draw_initial_uptime(const Workload& workload, Random& random) {
   const WorkloadOptions& options = workload.options;
   // A falling start rate leaves a smaller backlog.
   constexpr Duration shaped_settling_duration_max = 25s;
-  const Duration uptime_min =
-      std::min(options.warm_up / 2,
-               options.shapes_start_rate ? shaped_settling_duration_max : settling_duration_max);
+  const Duration uptime_min = std::min(
+      options.warm_up / 2,
+      options.settling_duration.value_or(options.shapes_start_rate ? shaped_settling_duration_max
+                                                                   : settling_duration_max));
   if (!options.shapes_start_rate) {
     const Duration ramp_end_uptime =
         options.warm_up - compute_start_ramp_duration(workload.scenario);

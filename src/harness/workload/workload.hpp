@@ -28,6 +28,8 @@ struct WorkloadOptions {
   /// (journal/results/swarm-cost.md). Off, hosts start at a constant rate, which has the lower
   /// peak.
   bool shapes_start_rate = false;
+  /// Replaces the 45 s at the end of the warm-up in which no host starts.
+  std::optional<Duration> settling_duration;
 };
 
 WorkloadOptions get_default_options(const Scenario& scenario);
