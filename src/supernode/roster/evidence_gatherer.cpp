@@ -113,9 +113,6 @@ void EvidenceGatherer::ask_silent_members(TimePoint now, const link::Message& me
   poll.request_time = now;
   // If the uplink's queue drops the last ones, they are other members in each round.
   std::shuffle(addresses.begin(), addresses.end(), context_.random);
-  if (poll.round_count == 1 && !is_confirming) {
-    addresses.resize(18);
-  }
   for (const Address& address : addresses) {
     context_.transport.send_in_class(
         {address}, request.get_view(),
