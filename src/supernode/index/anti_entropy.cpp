@@ -27,7 +27,12 @@ void AntiEntropy::run_maintenance(TimePoint now) {
       confirm_bucket(bucket, bucket.confirmation_time);
     }
   }
-  if (now >= comparison_time_) {
+  if (!membership_.is_holding()) {
+    // It gets no broadcasts, so it counts as loading until it is a holder again and has loaded.
+    for (Bucket& bucket : buckets_) {
+      bucket = {.is_request_in_flight = bucket.is_request_in_flight};
+    }
+  } else if (now >= comparison_time_) {
     send_comparison(now);
   }
   const TimePoint oldest =
@@ -137,7 +142,7 @@ Lease AntiEntropy::select_source(TimePoint now) {
     return partner_;
   }
   // A load is spread over the whole group. In a storm only the other new members have spare uplink.
-  const Lease member = membership_.list_selectable(now, membership_.get_own_group()).front();
+  const Lease member = membership_.list_holders(now, membership_.get_own_group()).front();
   return member != membership_.get_own_lease() && random_.draw_below(4) > 0 ? member : partner_;
 }
 

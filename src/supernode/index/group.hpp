@@ -50,6 +50,13 @@ struct Group {
 /// must halve before a split is undone.
 std::uint32_t compute_depth_min(std::size_t supernode_count);
 
+/// From this depth, which 116,509 supernodes reach, only some members of a group hold its records.
+/// A copy at each of 162 would take a quarter of a supernode's traffic.
+inline constexpr std::uint32_t partial_replication_depth = 10;
+
+/// Returns whether `lease` is among those. Its incarnation is random, and every roster lists it.
+constexpr bool is_designated_holder(Lease lease) { return get_incarnation(lease) % 3 == 0; }
+
 /// The interval grows with the group count, so a small pool notices failures sooner.
 constexpr Duration get_check_interval(std::uint32_t depth) {
   return std::clamp<Duration>(125ms * (1 << std::min(depth, depth_max)), 1s,

@@ -157,7 +157,7 @@ bool GroupSessions::is_member_suitable(TimePoint now, const Session& session, Le
     return member == membership_.get_own_lease();
   }
   const Position position = get_lease_position(member);
-  return membership_.is_live(member) &&
+  return membership_.is_live(member) && membership_.is_holder(now, member) &&
          (session.group.contains(position) ||
           membership_.find_host_group(now, session.group).contains(position));
 }
@@ -257,6 +257,15 @@ void GroupSessions::set_member(TimePoint now, Session& session, Lease member) {
                         : Subscription();
   session.poll_time = now;
   queue_session(session);
+}
+
+// Sessions go before broadcasts and repairs. After a mass failure, the searches of 1,024 would hold
+// those up for half a minute at the least rate.
+std::size_t GroupSessions::estimate_backlog() const {
+  constexpr std::size_t uncounted_session_count = 128;
+  constexpr std::size_t search_size = 4 * (crypto::ticket_size_max + datagram_overhead);
+  return (std::max(queued_groups_.size(), uncounted_session_count) - uncounted_session_count) *
+         search_size;
 }
 
 bool GroupSessions::send_next(TimePoint now) {

@@ -46,6 +46,8 @@ class GroupSessions {
   pb::Response handle_updates(TimePoint now, const Address& sender, const pb::Updates& message);
   void handle_check(TimePoint now, const Address& sender, const pb::Check& check);
 
+  /// Returns about how many bytes wait for the uplink, beyond what the least rate clears in time.
+  std::size_t estimate_backlog() const;
   /// Sends a request of the next session in turn. Returns false if none is due.
   bool send_next(TimePoint now);
 

@@ -117,7 +117,8 @@ void IndexNode::run_maintenance(TimePoint now) {
   member.get_feed().release_updates();
   clients.get_feed().release_updates();
   budget.update_rate(now, context.get_uplink_kbps(),
-                     member.estimate_backlog() + clients.get_feed().estimate_backlog());
+                     member.estimate_backlog() + clients.get_feed().estimate_backlog() +
+                         clients.get_sessions().estimate_backlog());
   if (context.uplink != nullptr) {
     context.uplink->set_presence_demand_kbps(budget.get_demand_kbps());
   }

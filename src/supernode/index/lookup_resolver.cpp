@@ -32,12 +32,12 @@ void LookupResolver::start_lookup(TimePoint now, const link::RequestHandle& requ
 void LookupResolver::send_queries(TimePoint now, const Key& key, Lookup& lookup) {
   const Group group = membership_.get_group(get_position(lookup.user));
   std::vector<Lease>& queried = lookup.queried_members;
-  const Lease first_member = group == membership_.get_own_group()
+  const Lease first_member = group == membership_.get_own_group() && membership_.is_holding()
                                  ? membership_.get_own_lease()
                                  : sessions_.get_lookup_member(lookup.user);
   std::vector<Lease> members{first_member};
   if (!queried.empty() || first_member == Lease{}) {
-    members = membership_.list_selectable(now, membership_.find_host_group(now, group));
+    members = membership_.list_holders(now, membership_.find_host_group(now, group));
     std::erase_if(members, [&](Lease member) { return std::ranges::count(queried, member) > 0; });
     members.resize(std::min({members.size(), std::max<std::size_t>(2 * queried.size(), 2),
                              queries_max - queried.size()}));

@@ -135,12 +135,14 @@ std::size_t MemberService::get_account_streams_max() const {
 
 // Eight accounts, and twice an even share of the pollers in case the whole pool has one address.
 std::size_t MemberService::get_ip_streams_max() const {
-  return 8 * get_account_streams_max() + (2 * count_hosted_groups() << membership_.get_depth());
+  return 8 * get_account_streams_max() + (2 * count_hosted_groups() << membership_.get_depth()) *
+                                             membership_.get_own_group_size() /
+                                             membership_.count_own_holders();
 }
 
 double MemberService::compute_poller_load() const {
   const std::size_t even_share =
-      count_hosted_groups() * membership_.get_member_count() / membership_.get_own_group_size();
+      count_hosted_groups() * membership_.get_member_count() / membership_.count_own_holders();
   return static_cast<double>(feed_.get_stream_count()) / static_cast<double>(even_share + 1);
 }
 
@@ -305,7 +307,7 @@ bool MemberService::send_broadcast(TimePoint now) {
     broadcast_.set_broadcast_count(
         broadcast_repair_.record_sent(now, as_byte_view(broadcast_.broadcast())));
     heartbeat_time_ = now + ping_interval - 3 * maintenance_interval;
-    recipients_ = membership_.list_selectable(no_deadline, membership_.get_own_group());
+    recipients_ = membership_.list_holders(no_deadline, membership_.get_own_group());
     std::erase(recipients_, membership_.get_own_lease());
     return true;
   }
@@ -361,7 +363,7 @@ std::size_t MemberService::estimate_backlog() const {
   const std::size_t queued_size =
       broadcasts_.get_pending_count() * update_size_mean + queued_batches_.size() * batch_size_max;
   return feed_.estimate_backlog() + recipients_.size() * broadcast_.broadcast().size() +
-         queued_size * (membership_.get_own_group_size() - 1);
+         queued_size * (membership_.count_own_holders() - 1);
 }
 
 void MemberService::run_maintenance(TimePoint now, bool is_sweep_due) {

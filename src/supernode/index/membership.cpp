@@ -15,6 +15,8 @@ constexpr std::size_t sample_size = 4;
 constexpr std::size_t bootstrap_sample_size = 16;
 /// Of a member that does not answer. One that reaches it is enough.
 constexpr std::size_t prober_count = 3;
+/// With fewer designated holders, every member of a group is a holder.
+constexpr std::ptrdiff_t designated_holder_count_min = 4;
 constexpr Duration exclusion_duration = 30s;
 constexpr std::size_t roster_changes_max = 16;
 /// Outlasts a short partition, which would otherwise merge groups only to split them again, and the
@@ -68,15 +70,9 @@ void Membership::run_maintenance(TimePoint now, Duration own_delay) {
   own_delay_ms_ = static_cast<std::uint32_t>(std::min(own_delay, loading_delay) / 1ms);
   update_depth(now);
   update_hosted_range();
-  for (const Lease member : view_.get_roster(own_position_).leases) {
-    const auto [peer, is_new] = peers_.try_emplace(member);
-    if (is_new) {
-      peer->second.ping_time = now + context_.random.draw_duration({}, ping_interval);
-    } else if (peer->second.ping_time <= now) {
-      // A ping shows each end that the other is live. It is early, so the other need not send one.
-      peer->second.ping_time = now + ping_interval - 2 * maintenance_interval;
-      send_ping(now, get_address(member), get_own_group());
-    }
+  is_holding_ = is_holder(no_deadline, own_lease_);
+  if (is_holding_) {
+    ping_silent_members(now);
   }
   send_indirect_pings(now);
   if (now >= discovery_time_) {
@@ -87,6 +83,19 @@ void Membership::run_maintenance(TimePoint now, Duration own_delay) {
       return !is_live(peer.first) || !get_own_group().contains(get_lease_position(peer.first));
     });
     absl::erase_if(exclusion_end_times_, [now](const auto& entry) { return entry.second <= now; });
+  }
+}
+
+void Membership::ping_silent_members(TimePoint now) {
+  for (const Lease member : view_.get_roster(own_position_).leases) {
+    const auto [peer, is_new] = peers_.try_emplace(member);
+    if (is_new) {
+      peer->second.ping_time = now + context_.random.draw_duration({}, ping_interval);
+    } else if (peer->second.ping_time <= now) {
+      // A ping shows each end that the other is live. It is early, so the other need not send one.
+      peer->second.ping_time = now + ping_interval - 2 * maintenance_interval;
+      send_ping(now, get_address(member), get_own_group());
+    }
   }
 }
 
@@ -110,7 +119,7 @@ void Membership::ping_candidate(TimePoint now, const Address& address) {
 
 std::size_t Membership::probe_group(TimePoint now, Group group, std::size_t count, Lease excluded,
                                     const ProbeCallback& callback) {
-  std::vector<Lease> members = list_selectable(now, find_host_group(now, group));
+  std::vector<Lease> members = list_holders(now, find_host_group(now, group));
   std::erase(members, excluded);
   members.resize(std::min(members.size(), count));
   for (const Lease member : members) {
@@ -191,7 +200,7 @@ void Membership::send_indirect_pings(TimePoint now) {
     pb::Request request;
     request.set_indirect_ping(to_underlying(make_lease(address, 0)));
     request.set_delay_ms(own_delay_ms_);
-    for (const Lease lease : list_selectable(now, get_own_group())) {
+    for (const Lease lease : list_holders(now, get_own_group())) {
       if (lease != own_lease_ && get_address(lease) != address &&
           ping.probers.size() < prober_count) {
         messenger_.send_to_supernode(now, ping.probers.emplace_back(get_address(lease)), request);
@@ -244,7 +253,7 @@ pb::Response Membership::handle_ping(TimePoint now, const Address& sender,
     // For a third group, the sender needs only a member to ask.
     const bool is_third_group = !group.contains(own_position_) && !group.contains(position);
     std::vector<Lease> roster =
-        is_third_group ? list_selectable(now, group) : view_.list_leases(group);
+        is_third_group ? list_holders(now, group) : view_.list_leases(group);
     std::erase_if(roster,
                   [&](Lease lease) { return get_lease_position(lease) < ping.roster_first(); });
     if (!is_third_group && roster.size() > page_size) {
@@ -260,7 +269,14 @@ pb::Response Membership::handle_ping(TimePoint now, const Address& sender,
 bool Membership::accept_member_message(TimePoint now, const Address& sender,
                                        const pb::Request& request) {
   const Lease lease = view_.find_lease(sender);
-  if (lease == Lease{} || !get_own_group().contains(get_position(sender))) {
+  if (!get_own_group().contains(get_position(sender))) {
+    return false;
+  }
+  if (lease == Lease{}) {
+    // Only a holder pings the members that have stopped sending to it.
+    if (get_depth() >= partial_replication_depth) {
+      ping_candidate(now, sender);
+    }
     return false;
   }
   Peer& peer = peers_[lease];
@@ -277,17 +293,11 @@ Lease Membership::handle_ping_response(TimePoint now, Lease sender, Group group,
       response.roster_next() > first && response.roster_next() <= group.get_last();
   const Range range{first, has_next_page ? response.roster_next() - 1 : group.get_last()};
   std::vector<Lease> roster = read_roster(response.roster(), range);
-  // Only a member of the group has first-hand knowledge of it.
-  if (!roster.empty() && group.contains(position) && !group.contains(own_position_)) {
-    std::vector<Lease> leases = view_.list_leases(group);
-    const auto replaced = std::ranges::remove_if(
-        leases, [range](Lease lease) { return range.contains(get_lease_position(lease)); });
-    leases.erase(replaced.begin(), replaced.end());
-    leases.insert(std::ranges::lower_bound(leases, range.first, {}, get_lease_position),
-                  roster.begin(), roster.end());
-    roster.clear();
-    leases.resize(std::min(leases.size(), roster_size_max));
-    replace_roster(now, group, leases);
+  // Only a member of the group has first-hand knowledge of it. Of two members, the holder has.
+  if (!roster.empty() && group.contains(position) &&
+      (!group.contains(own_position_) ||
+       (!is_holding_ && group == get_own_group() && is_designated_holder(sender)))) {
+    replace_page(now, group, range, std::exchange(roster, {}));
   }
   if (const Page next{response.roster_next(), page.offset + page_size};
       has_next_page && next.offset < roster_size_max) {
@@ -344,6 +354,18 @@ void Membership::replace_roster(TimePoint now, Group group, const std::vector<Le
   }
 }
 
+void Membership::replace_page(TimePoint now, Group group, Range range,
+                              std::span<const Lease> page) {
+  std::vector<Lease> leases = view_.list_leases(group);
+  std::erase_if(leases, [&](Lease lease) { return range.contains(get_lease_position(lease)); });
+  leases.insert(leases.end(), page.begin(), page.end());
+  leases = read_roster(leases, group.get_range());
+  leases.resize(std::min(leases.size(), roster_size_max));
+  // Of two leases with one address, the first stays.
+  leases.insert(leases.begin(), own_lease_);
+  replace_roster(now, group, read_roster(leases, group.get_range()));
+}
+
 void Membership::write_summary(TimePoint now, pb::Check& check) const {
   check.set_depth(get_depth());
   check.set_delay_ms(own_delay_ms_);
@@ -364,7 +386,8 @@ void Membership::handle_summary(TimePoint now, Lease member, Group group, const 
   }
   const Group member_group = get_group(get_lease_position(member));
   std::uint32_t digest = view_.compute_digest(member_group);
-  if (digest == check.roster_digest() || member_group == get_own_group()) {
+  if (digest == check.roster_digest() ||
+      (member_group == get_own_group() && (is_holding_ || group != member_group))) {
     return;
   }
   std::vector<Lease> leases = view_.list_leases(member_group);
@@ -377,7 +400,7 @@ void Membership::handle_summary(TimePoint now, Lease member, Group group, const 
     }
     digest ^= compute_roster_digest({&lease, 1});
     if (digest == check.roster_digest() && leases.size() <= roster_size_max) {
-      replace_roster(now, member_group, read_roster(leases, member_group.get_range()));
+      replace_page(now, member_group, member_group.get_range(), leases);
       return;
     }
   }
@@ -413,6 +436,24 @@ bool Membership::is_selectable(TimePoint now, Lease lease) const {
   return entry == exclusion_end_times_.end() || entry->second <= now;
 }
 
+bool Membership::is_partially_replicated(TimePoint now, Group group) const {
+  return group.depth == get_depth() && group.depth >= partial_replication_depth &&
+         std::ranges::count_if(view_.get_roster(group.get_first()).leases, [&](Lease lease) {
+           return is_designated_holder(lease) && is_selectable(now, lease);
+         }) >= designated_holder_count_min;
+}
+
+bool Membership::is_holder(TimePoint now, Lease lease) const {
+  return is_designated_holder(lease) ||
+         !is_partially_replicated(now, get_group(get_lease_position(lease)));
+}
+
+std::size_t Membership::count_own_holders() const {
+  return is_partially_replicated(no_deadline, get_own_group())
+             ? std::ranges::count_if(view_.get_roster(own_position_).leases, is_designated_holder)
+             : get_own_group_size();
+}
+
 Group Membership::find_host_group(TimePoint now, Group group) const {
   const auto has_member = [&](const Group& candidate) {
     return std::ranges::any_of(view_.get_roster(candidate.get_first()).leases,
@@ -441,16 +482,19 @@ void Membership::update_hosted_range() {
   }
 }
 
-std::vector<Lease> Membership::list_selectable(TimePoint now, Group group) const {
+std::vector<Lease> Membership::list_holders(TimePoint now, Group group) const {
   std::vector<Lease> leases = view_.list_leases(group);
-  std::erase_if(leases, [&](Lease lease) { return !is_selectable(now, lease); });
+  const bool is_partial = is_partially_replicated(now, group);
+  std::erase_if(leases, [&](Lease lease) {
+    return (is_partial && !is_designated_holder(lease)) || !is_selectable(now, lease);
+  });
   std::ranges::shuffle(leases, context_.random);
   return leases;
 }
 
 Membership::Candidate Membership::select_partner(TimePoint now) const {
   Candidate partner;
-  for (const Lease lease : list_selectable(now, get_own_group())) {
+  for (const Lease lease : list_holders(now, get_own_group())) {
     const auto peer = peers_.find(lease);
     const Duration delay = peer != peers_.end() ? peer->second.delay : loading_delay;
     if (lease != own_lease_ && delay < partner.delay) {
@@ -464,7 +508,7 @@ Membership::Candidate Membership::select_partner(TimePoint now) const {
 }
 
 Lease Membership::select_delegate(TimePoint now) const {
-  for (const Lease lease : list_selectable(now, get_own_group())) {
+  for (const Lease lease : list_holders(now, get_own_group())) {
     if (const auto peer = peers_.find(lease);
         lease != own_lease_ && peer != peers_.end() && !peer->second.is_backlogged) {
       return lease;
@@ -484,7 +528,7 @@ void Membership::update_depth(TimePoint now) {
     depth = highest;
   }
   // A member loads only from one of equal depth, and nobody follows it until it has loaded.
-  const bool is_follower = is_joining(now) || own_delay_ms_ * 1ms >= loading_delay;
+  const bool is_follower = is_joining(now) || (is_holding_ && own_delay_ms_ * 1ms >= loading_delay);
   if (const auto reported = std::exchange(reported_depth_, std::nullopt);
       reported && (is_follower || (*reported > depth ? *reported <= highest : depth > highest))) {
     depth = *reported;

@@ -18,6 +18,9 @@ inline constexpr Duration loading_delay = 10min;
 /// This supernode's view of the live leases, and the depth that follows from it. It pings the
 /// members of its own group, and copies the roster of each other group from a member of that group.
 /// A member of the own group that does not answer stays in the view while it answers a prober.
+///
+/// The *holders* are the members that store a group's records. In a large pool the other members
+/// only show the holders that they are live, and copy the roster of their own group too.
 class Membership {
  public:
   struct Candidate {
@@ -59,6 +62,11 @@ class Membership {
   std::uint32_t get_depth() const { return view_.get_depth(); }
   std::size_t get_member_count() const { return view_.size(); }
   std::size_t get_own_group_size() const { return view_.get_roster(own_position_).leases.size(); }
+  /// Returns whether this supernode was a holder at the last maintenance.
+  bool is_holding() const { return is_holding_; }
+  /// Returns at least 1.
+  std::size_t count_own_holders() const;
+  bool is_holder(TimePoint now, Lease lease) const;
   Group get_group(Position position) const { return Group::from_position(position, get_depth()); }
   Group get_own_group() const { return get_group(own_position_); }
   /// Returns the own group and the empty groups that have fallen to it.
@@ -82,8 +90,8 @@ class Membership {
 
   /// Returns the first group from `group` on that has a selectable member, or else the last such.
   Group find_host_group(TimePoint now, Group group) const;
-  /// Returns the selectable members of `group` in random order, which may include this supernode.
-  std::vector<Lease> list_selectable(TimePoint now, Group group) const;
+  /// Returns the selectable holders of `group` in random order, which may include this supernode.
+  std::vector<Lease> list_holders(TimePoint now, Group group) const;
   /// Returns another member of the own group at random, among those that report the least delay.
   Candidate select_partner(TimePoint now) const;
   /// Returns another member of the own group that reports no backlog, or 0.
@@ -127,12 +135,17 @@ class Membership {
   bool is_bootstrapping(TimePoint now) const {
     return is_joining(now) && host_.is_replacing_pool(now);
   }
+  void ping_silent_members(TimePoint now);
   void discover_members(TimePoint now);
   /// Replaces the lease of `address` by `lease`, or erases it if that is 0.
   void set_lease(TimePoint now, const Address& address, Lease lease);
   /// `roster` is in ring order, and within `group`.
   void replace_roster(TimePoint now, Group group, const std::vector<Lease>& roster);
+  /// Replaces the leases of `range`, which is a part of `group`, but keeps the own one.
+  void replace_page(TimePoint now, Group group, Range range, std::span<const Lease> page);
   bool is_selectable(TimePoint now, Lease lease) const;
+  /// Returns false if every member of `group` is a holder.
+  bool is_partially_replicated(TimePoint now, Group group) const;
   bool is_group_empty(Position position) const { return view_.get_roster(position).leases.empty(); }
   void update_depth(TimePoint now);
   void update_hosted_range();
@@ -146,6 +159,7 @@ class Membership {
   MemberView view_;
   Range hosted_range_;
   std::uint32_t own_delay_ms_ = loading_delay / 1ms;
+  bool is_holding_ = true;
   /// The members of the own group.
   absl::flat_hash_map<Lease, Peer> peers_;
   absl::flat_hash_map<Lease, TimePoint> exclusion_end_times_;

@@ -171,8 +171,9 @@ void ReplicaStore::update_lapse(RecordEntry& entry) {
 bool ReplicaStore::age_entry(TimePoint now, RecordEntry& entry) {
   const Record& record = *entry.record;
   const UserId user = record.get_user();
-  // A split leaves the records of the other half behind.
-  const bool is_foreign = !range_.contains(get_position(user)) && !feed_.has_subscriber(user);
+  // A split leaves the records of the other half behind, or all of them at a former holder.
+  const bool is_foreign = !(membership_.is_holding() && range_.contains(get_position(user))) &&
+                          !feed_.has_subscriber(user);
   if (!is_foreign && !record.version.is_detached() &&
       !membership_.has_ended(now, record.body.leases.front())) {
     entry.unused_count = 0;

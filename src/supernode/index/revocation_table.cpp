@@ -23,8 +23,7 @@ Rate compute_broadcast_rate(std::size_t group_size) {
 
 void RevocationTable::announce_notice(TimePoint now, UserId user, ByteView signed_notice) {
   const Group group = membership_.find_host_group(now, membership_.get_group(get_position(user)));
-  if (const std::vector<Lease> members = membership_.list_selectable(now, group);
-      !members.empty()) {
+  if (const std::vector<Lease> members = membership_.list_holders(now, group); !members.empty()) {
     send_notice(now, get_address(members.front()), std::string(as_string_view(signed_notice)),
                 pb::Revocation::ANNOUNCEMENT);
   }
@@ -106,7 +105,7 @@ void RevocationTable::send_notice(TimePoint now, const Address& supernode,
 
 void RevocationTable::broadcast_notice(TimePoint now, const std::string& signed_notice) {
   const Rate rate = compute_broadcast_rate(membership_.get_own_group_size());
-  for (const Lease member : membership_.list_selectable(now, membership_.get_own_group())) {
+  for (const Lease member : membership_.list_holders(now, membership_.get_own_group())) {
     if (member != membership_.get_own_lease() && broadcast_limiter_.try_consume(now, rate)) {
       send_notice(now, get_address(member), signed_notice, pb::Revocation::BROADCAST);
     }
