@@ -62,8 +62,8 @@ pb::Response Feed::handle_subscribe(TimePoint now, SubscriberKey key, const Send
       response.add_awaited(index);
     }
   }
-  // The owner may not have the records of added users yet.
-  if (request.added().users().empty()) {
+  // A server may not have the records of added users yet. A member has queued them as awaited.
+  if (request.added().users().empty() || destination_ == link::Channel::presence_index) {
     subscriber->update_drain_time(now);
   }
   write_check(now, *subscriber, *response.mutable_check());

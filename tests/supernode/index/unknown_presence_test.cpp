@@ -176,5 +176,23 @@ TEST_F(UnknownPresenceTest, ExpectedFailureClientThatCannotLeaveASmallPartIsNotS
   EXPECT_NE(ann->shown_presence["cat"], Presence::offline);
 }
 
+// Each response to a change postpones the member's periodic Check. With many groups, most changes
+// add one user, who is offline.
+TEST(SubscriptionChurnTest, ChangesThatCauseNoUpdateStillConfirmTheGroup) {
+  PresenceNetwork world;
+  world.add_supernodes(1);
+  world.link_accounts("ann", "bob");
+  PresenceDevice& ann = world.add_device("ann");
+  world.add_device("bob");
+  world.network.run_for(30s);
+  for (int index = 0; index < 150; ++index) {
+    const std::string name = "user" + std::to_string(index);
+    world.link_accounts(name, "offline" + std::to_string(index));
+    world.add_device(name);
+    world.network.run_for(500ms);
+    ASSERT_EQ(ann.shown_presence["bob"], Presence::online) << "after " << index << " clients";
+  }
+}
+
 }  // namespace
 }  // namespace cedarline::test
