@@ -102,4 +102,7 @@ class WitnessLoad : private test::WitnessFixture {
 }  // namespace
 }  // namespace cedarline
 
-int main() { cedarline::WitnessLoad().run_benchmark(); }
+int main() try { cedarline::WitnessLoad().run_benchmark(); } catch (const std::exception& error) {
+  std::fputs(error.what(), stderr);
+  return 1;
+}
