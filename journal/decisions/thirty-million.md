@@ -1,0 +1,3 @@
+# Presence and witnesses at 30 million
+
+## Witnesses in a peak
