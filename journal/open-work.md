@@ -12,7 +12,7 @@ shared 32 cores with seven other workloads, at a load of 50 to 290, so real-time
 | [Debian 13](results/debian-13.md) | It builds. `make test` was stopped there at 46% of the end-to-end tests, with three failures: two are fixed, and a silent peer in `test_upgrade` is not traced. The script has never run to its end |
 | [Administration](decisions/administration.md) | Built, without a model, a broken build or a fuzz target. A running session outlives a raised minimum version. `restore` can revive a used token |
 | Missed calls, contact requests | Built. Their cost on the thread that applies the log is not measured, and the harness does not use the call policy |
-| [SIP gateway](decisions/sip-gateway.md), PCM frames, C interface, proxy | Built. Hold is not forwarded. No real sound device or systemd was tried. The idle client takes 12.0 to 12.2 MB, against 12 |
+| [SIP gateway](decisions/sip-gateway.md), PCM frames, C interface, proxy | Built. No real sound device was tried. The gateway was not run under systemd |
 | [Certified stores](decisions/certified-stores.md) | A wrongly applied entry is still found only by a comparison. The seeded schedules do not run its rules |
 | [Supernode standing](decisions/supernode-standing.md) | The security rows are only narrowed. The eviction rule has no model |
 | [Low rate](decisions/low-rate.md) | Slow ends can still drop a call after a pool loss: `split-group-presence` did with seed 2 |

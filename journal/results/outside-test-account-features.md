@@ -25,16 +25,18 @@ Each of the first three has a test that failed before the fix.
 
 A name's first account still gets a queued report from before its creation. No earlier owner exists, and the check would read the store for every report.
 
+## Fixed later
+
+Each had an expected-failure test.
+
+| Find | Fix | Not chosen |
+|---|---|---|
+| A `reject` that is concurrent with the caller's `hang_up` is listed as `no_answer` (5 of 30 attempts). So were the callee's `hang_up`, and an `answer` that the caller never heard of | The callee reports that it has handled the dial, which removes the entry or refuses a later one. It reads no unread entries until that is acknowledged. Each rejection costs a log entry | A caller that waits for the callee's word could exit, and lose the only report of a real missed call |
+| `time` is up to 4.5 s late, because a retransmission repeats the age that the request had when first sent | Each transmission is encoded with its own age | An absolute time would depend on the device's wall clock |
+| A caller who was blocked at the dial is listed if its report was queued until after `unblock_user`. The call policy had the same mistake | The inbox keeps the time of the last 100 changes that ended an exclusion. A call from before the block is dropped too, as it is if its report arrives during the block | |
+| After an operator's deletion, the name's next account reads the earlier one's call reports on the same running peer | A sign-in whose certificate says that the name is reused erases the earlier reports | Erasing them at every sign-in would lose the report that explains a takeover |
+
 ## Open
-
-Each has an expected-failure test.
-
-| Find | Why it is open |
-|---|---|
-| A `reject` that is concurrent with the caller's `hang_up` is listed as `no_answer` (5 of 30 attempts) | The caller reports before it learns of the rejection. If it waited, its own exit could lose the only report of a real missed call |
-| `time` is up to 4.5 s late, which can reorder the list | A retransmitted request repeats the age that it had when first sent |
-| A caller who was blocked at the dial is listed if its report was queued until after `unblock_user` | The directory applies the lists that it has when the report arrives |
-| After an operator's deletion, the name's next account reads the earlier one's call reports, if it signs in on the same running peer | Reports are keyed by the user's name, and the peer cannot tell [a deletion from a newer login](../bugs/revocation-leftovers.md) |
 
 One report of a relayed call that had been held had `round_trip_ms` = 0.001. That was seen once, and not investigated.
 

@@ -39,7 +39,10 @@ class CallRecorder {
   void handle_step(TimePoint now, CallId call_id, std::string_view step);
   void handle_final_quality(CallId call_id, const CallQuality& quality);
   void handle_audio(TimePoint now, CallId call_id);
-  void erase_reports() { records_.clear(); }
+  /// Of the calls that started before `time`.
+  void erase_reports(TimePoint time = no_deadline) {
+    std::erase_if(records_, [time](const Record& record) { return record.start_time < time; });
+  }
 
   /// `status` is the client's current one.
   Reply get_report(CallId call_id, const Status& status) const;

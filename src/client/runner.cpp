@@ -266,6 +266,9 @@ Client::Runner::ReplyCallback Client::Runner::record_reply(const Command& comman
       callback(reply);
     };
   }
+  if (command.kind == CommandKind::sign_in) {
+    sign_in_time_ = submission_time;
+  }
   if (command.kind == CommandKind::sign_out || command.kind == CommandKind::delete_account) {
     return [=, this](const Reply& reply) {
       if (!reply.error) {
@@ -373,6 +376,9 @@ void Client::Runner::start_audio(CallId call_id) {
 void Client::Runner::track_call(const Event& event) {
   if (event.kind == EventKind::ringing) {
     recorder_.handle_ring(event, get_call_origin());
+  } else if (event.kind == EventKind::signed_in && peer_.is_user_name_reused()) {
+    // The earlier reports under this name may be those of the deleted account.
+    recorder_.erase_reports(sign_in_time_);
   } else {
     recorder_.handle_event(event);
   }

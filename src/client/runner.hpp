@@ -89,6 +89,8 @@ class [[gnu::visibility("hidden")]] Client::Runner final : private overlay::Obse
   std::map<CommandId, ReplyCallback> open_commands_;
   std::uint64_t command_count_ = 0;
   client::CallRecorder recorder_;
+  /// When the latest sign_in was submitted.
+  TimePoint sign_in_time_;
   std::optional<CallId> connected_call_;
   overlay::MediaPathChanged media_path_;
   std::uint64_t sent_audio_frame_count_ = 0;

@@ -333,6 +333,11 @@ bool Peer::is_ready_to_exit() const {
   return is_ready;
 }
 
+bool Peer::is_user_name_reused() const {
+  const overlay::SessionInfo* session = components_->session.get_session();
+  return session != nullptr && session->ticket.certificate.claims.is_name_reused;
+}
+
 Status Peer::get_status() const {
   Status status{.user = std::string(components_->session.get_user_name()),
                 .malformed_datagram_count = components_->drops.malformed,

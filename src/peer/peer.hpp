@@ -33,6 +33,8 @@ class Peer final : public Node {
   bool is_ready_to_exit() const;
 
   Status get_status() const;
+  /// Returns whether there is a session, and a deleted account had its user's name.
+  bool is_user_name_reused() const;
   overlay::ServiceMetrics read_service_metrics(TimePoint now);
 
   const overlay::NetworkConfig& get_network() const;

@@ -137,7 +137,6 @@ def test_operators_deletion_erases_the_devices_lists(network: Network, admin: Ad
     assert not (network.directory / "lea/contacts").exists()
 
 
-@pytest.mark.xfail(reason="journal/results/outside-test-account-features.md", strict=True)
 def test_next_account_of_a_name_gets_no_call_report(network: Network, admin: Admin) -> None:
     caller = start_user(network, "report-caller")
     start_user(network, "report-callee")
@@ -146,7 +145,7 @@ def test_next_account_of_a_name_gets_no_call_report(network: Network, admin: Adm
     admin.run_command("delete-account", "report-caller")
     caller.run_command("create_account", user="report-caller", password="another password")
     caller.run_command("sign_in", user="report-caller", password="another password")
-    assert not caller.try_command("get_call_report", call_id=call_id)["ok"]
+    assert caller.try_command("get_call_report", call_id=call_id)["error"] == "unknown_call"
 
 
 def test_number_with_a_leading_zero_is_decimal(admin: Admin) -> None:

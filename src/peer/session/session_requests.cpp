@@ -5,6 +5,7 @@
 #include "crypto/user_name.hpp"
 #include "peer/session/errors.hpp"
 #include "peer/session/list_conversion.hpp"
+#include "peer/session/report_encoder.hpp"
 #include "peer/session/session.hpp"
 #include "peer/session/state_location.hpp"
 #include "protocol/directory/session_request.hpp"
@@ -160,6 +161,9 @@ void Session::send_request(TimePoint now, proto::SessionRequest request, TimePoi
   options.schedule = paths.schedule.empty() ? options.schedule : paths.schedule;
   options.tunnels = std::move(paths.tunnels);
   options.plaintext = wire::serialize_message(request);
+  if (request.has_report_missed_calls()) {
+    options.encode_plaintext = create_report_encoder(now, request);
+  }
   RequestKind kind = is_write ? RequestKind::write : RequestKind::read;
   if (request.has_sign_out()) {
     kind = RequestKind::sign_out;

@@ -148,7 +148,7 @@ TEST_F(MissedCallTest, LateReportOfARejectionRemovesOnlyItsEntry) {
   EXPECT_EQ(count_events(), 1);
 }
 
-TEST_F(MissedCallTest, ExpectedFailureRetransmittedReportKeepsTheDialTime) {
+TEST_F(MissedCallTest, RetransmittedReportKeepsTheDialTime) {
   ann->kill_process();
   const std::int64_t dial_time = cluster.get_unix_time();
   bob->submit_command({call, "ann"});
@@ -161,6 +161,17 @@ TEST_F(MissedCallTest, ExpectedFailureRetransmittedReportKeepsTheDialTime) {
   EXPECT_NEAR(
       get_last_event(ann, EventKind::missed_call).missed_call.time.time_since_epoch().count(),
       dial_time, 1);
+}
+
+// docs/contacts.md#failures
+TEST_F(MissedCallTest, ExpectedFailureDialOfACallerThatIsKilledDuringItIsListed) {
+  ann->kill_process();
+  bob->submit_command({call, "ann"});
+  network.run_for(4s);
+  bob->kill_process();
+  start_peer(bob);
+  start_peer(ann);
+  EXPECT_EQ(list_calls(ann), Lines{"bob offline"});
 }
 
 TEST_F(MissedCallTest, BlockedCallerLeavesNoneWithOrWithoutTheDirectory) {
