@@ -401,7 +401,9 @@ void Supernode::update_candidacy(TimePoint now, Duration elapsed) {
   }
   const double waiting_load = waiting_meter_.get_load(context_.config.supernode);
   if ((is_pool_empty(now) &&
-       election_.evaluate_empty_pool(now, fallback_.is_asked_by_clients(now))) ||
+       election_.evaluate_empty_pool(now, classify_pool_loss(now),
+                                     compute_supernodes_per_candidate(mass_failure_time_),
+                                     fallback_.is_asked_by_clients(now))) ||
       election_.evaluate_own_demand(now, waiting_load, elapsed)) {
     start_serving(now);
   }
@@ -621,6 +623,9 @@ void Supernode::handle_sample(TimePoint now) {
     handle_address_change(now, sample.observed_address);
   }
   witness_host_->handle_sample(now, sample);
+  handle_first_datagram(now);
+  loss_evidence_.add_sample(now, sample);
+  loss_evidence_.add_answer(now, reporter_.get_round_trip());
   unproven_report_count_ = is_address_pending() ? unproven_report_count_ + 1 : 0;
   if (unproven_report_count_ == unproven_reports_max) {
     context_.observer.handle_trace(
@@ -703,6 +708,7 @@ void Supernode::handle_gossip_answer(TimePoint now, const GossipAnswer& answer) 
       adopt_address(now, *address);
     }
   }
+  loss_evidence_.add_answer(now, answer.round_trip);
   handle_contact(now);
 }
 

@@ -79,9 +79,13 @@ class Supernode final : public overlay::Component, private link::Handler {
   Candidacy evaluate_candidacy(TimePoint now);
   void register_cold_client(TimePoint now, const link::Message& message);
   void handle_attachments_silent(TimePoint now);
+  /// Call whenever another peer or the directory has been heard.
+  void handle_first_datagram(TimePoint now);
   /// Another peer has been heard, so this peer's own network works.
   void handle_contact(TimePoint now);
   void evaluate_mass_failure(TimePoint now);
+  PoolLoss classify_pool_loss(TimePoint now) const;
+  double compute_supernodes_per_candidate(TimePoint failure_time) const;
   /// Returns whether the directory is silent, or has not answered since a recent mass failure.
   bool lacks_sample(TimePoint now) const;
   bool is_replacing_pool(TimePoint now) const;
@@ -135,6 +139,7 @@ class Supernode final : public overlay::Component, private link::Handler {
   Auditor auditor_{context_, attachment_port_};
   RoleReporter reporter_;
   FallbackPolicy fallback_;
+  PoolLossEvidence loss_evidence_;
   /// Absent without Context::uplink.
   std::optional<uplink::Estimator> estimator_;
   /// Present from Change::started.
@@ -170,6 +175,7 @@ class Supernode final : public overlay::Component, private link::Handler {
   /// The directory's successive replies that have not accepted the advertised address.
   std::uint32_t unproven_report_count_ = 0;
   Role role_ = Role::client;
+  bool has_heard_network_ = false;
   bool is_shutting_down_ = false;
 };
 

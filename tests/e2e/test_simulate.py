@@ -167,8 +167,6 @@ def test_restart_of_every_supernode_fails_at_most_two_percent(
     assert pool_restart_failure_rate <= 0.02
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bugs/timeouts-promote-every-candidate.md")
 def test_timeouts_everywhere_promote_at_most_half_of_the_candidates(tmp_path: Path) -> None:
     event = ('event=[{at="5s", kind="degrade", fraction=1.0, duration="45s", loss=0.35, '
              'extra_delay=["500ms", "3s"]}]')

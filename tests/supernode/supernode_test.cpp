@@ -191,6 +191,38 @@ TEST_F(ElectionTest, SupernodeThatKeepsCrashingDoesNotReturnToALivePool) {
   EXPECT_EQ(count_promoted({&flaky}), 0);
 }
 
+TEST_F(ElectionTest, RestartedPeersWhoseLinksComeUpLateDoNotTakeALivePoolForEmpty) {
+  config.supernode.capacity = 400;
+  add_supernodes(4);
+  const Machines restarted = add_stable_peers(20);
+  AttachmentPeer& client = *add_clients(1).front()->peer;
+  network.run_for(90s);
+  std::set<Address> addresses;
+  for (Machine* machine : restarted) {
+    addresses.insert(machine->host.address);
+    machine->start_peer();
+  }
+  network.filter = [&](Packet& packet) {
+    return !addresses.contains(packet.source) && !addresses.contains(packet.destination.address);
+  };
+  is_cut_off = [&](const Address& address) { return addresses.contains(address); };
+  network.run_for(12s);
+  network.filter = nullptr;
+  is_cut_off = [](const Address&) { return false; };
+  struct : link::Handler {
+    void handle_message(TimePoint /*now*/, const link::Message& /*message*/) override {}
+  } handler;
+  link::Port port(client.links, link::Channel::presence_client, handler);
+  attachment::ServerMessage request;
+  request.mutable_attach();
+  for (const Address& address : addresses) {
+    port.send_request(network.now, port.connect(network.now, address),
+                      link::Channel::attachment_server, wire::serialize_message(request), 1s, {});
+  }
+  network.run_for(10s);
+  EXPECT_EQ(count_promoted(restarted), 0);
+}
+
 TEST_F(ElectionTest, OnlySupernodeServesAgainWithin20SecondsOfEachChangeOfItsAddress) {
   Machine& machine = *add_stable_peers(1).front();
   add_clients(4);

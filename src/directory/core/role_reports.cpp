@@ -90,9 +90,11 @@ void RoleReportService::complete_reply(TimePoint now, UserId user, const Address
   reply.set_observed_address(address.to_integer());
   reply.set_roster_digest(context_.rosters.get_roster_digest());
   reply.set_is_evicted(pool.get_listing(address) == Listing::evicted);
+  if (pool.has_admitted_all_clients()) {
+    reply.set_primary_client_count(pool.get_primary_client_count());
+  }
   // Otherwise a restart would make every supernode distrust its honest introducers.
   if (pool.is_complete()) {
-    reply.set_primary_client_count(pool.get_primary_client_count());
     for (const std::uint64_t query : report.listing_queries()) {
       reply.mutable_listings()->push_back(
           static_cast<char>(pool.get_listing(wire::to_address(query))));

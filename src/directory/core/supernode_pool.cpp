@@ -203,6 +203,10 @@ std::optional<Address> SupernodePool::select_audit_target(UserId auditor,
 
 bool SupernodePool::is_complete() const { return time_ >= supernode_report_lifetime; }
 
+bool SupernodePool::has_admitted_all_clients() const {
+  return 4 * free_slot_report_times_.size() >= 3 * std::size_t{get_supernode_count()};
+}
+
 Listing SupernodePool::get_listing(const Address& address) const {
   if (ban_times_.contains(address.to_integer())) {
     return Listing::evicted;

@@ -74,6 +74,8 @@ class SupernodePool {
   /// Returns whether it has reported on time, as a candidate or a supernode that is not evicted.
   bool is_available(const WitnessCandidate& candidate) const;
   std::uint64_t get_primary_client_count() const { return primary_client_count_; }
+  /// Returns whether that count shows the demand, because most supernodes have reported free slots.
+  bool has_admitted_all_clients() const;
   std::uint32_t get_supernode_count() const;
   std::uint32_t get_candidate_count() const {
     return static_cast<std::uint32_t>(candidate_report_times_.size());

@@ -22,6 +22,10 @@ constexpr double own_demand_min = 0.1;
 /// until someone is found, so the first wave is a few percent of any number of candidates.
 constexpr double empty_pool_promotion_rate = 0.015;
 constexpr Duration empty_pool_doubling_time = 2s;
+/// The same if every path is slow. The directory may then take half a minute to show the first
+/// wave.
+constexpr double unconfirmed_loss_promotion_rate = 0.005;
+constexpr Duration unconfirmed_loss_doubling_time = 15s;
 /// If a share f of the pool fails at once, f^3 of the candidates lose all three attachments, about
 /// 10 s before the gossiped load shows it. Each promotes itself with the probability at which
 /// all usable candidates would replace the whole pool, and at least this one.
@@ -139,7 +143,7 @@ bool Election::evaluate_observation(TimePoint now, const PoolObservation& observ
                   std::max(size_demand, compute_shortage_demand(observation.mean_load,
                                                                 observation.waiting_load)) -
                       1);
-  empty_pool_duration_ = {};
+  empty_pool_doubling_count_ = 0;
   pool_uplink_kbps_ = std::min(observation.mean_load.uplink_kbps, sufficient_uplink_kbps);
   return draw_promotion(now, demand - 1, observation.candidate_interval);
 }
@@ -154,34 +158,42 @@ bool Election::draw_promotion(TimePoint now, double deficit, Duration interval) 
          random_.draw_bernoulli(std::min(probability, promotion_probability_max));
 }
 
-bool Election::evaluate_empty_pool(TimePoint now, bool is_asked_by_clients) {
+bool Election::evaluate_empty_pool(TimePoint now, PoolLoss loss, double supernodes_per_candidate,
+                                   bool is_asked_by_clients) {
   const Duration elapsed = advance_time(now);
   update_shortage(elapsed, 1, 1);
   pool_uplink_kbps_ = 0;
-  // No more peers are remembered than the pool had, and the restart itself has lowered their
-  // scores.
-  if (is_asked_by_clients && is_usable(now)) {
+  if (loss == PoolLoss::refuted) {
+    return false;
+  }
+  // The restart itself has lowered the scores of former supernodes.
+  if (loss == PoolLoss::credible ? is_asked_by_clients && is_usable(now)
+                                 : is_replacement(now, supernodes_per_candidate)) {
     return true;
   }
   if (!is_qualified(now)) {
     return false;
   }
-  const double rate = empty_pool_promotion_rate * std::exp2(to_seconds(empty_pool_duration_) /
-                                                            to_seconds(empty_pool_doubling_time));
-  empty_pool_duration_ += elapsed;
+  const double rate =
+      (loss == PoolLoss::credible ? empty_pool_promotion_rate : unconfirmed_loss_promotion_rate) *
+      std::exp2(empty_pool_doubling_count_);
+  empty_pool_doubling_count_ +=
+      to_seconds(elapsed) / to_seconds(loss == PoolLoss::credible ? empty_pool_doubling_time
+                                                                  : unconfirmed_loss_doubling_time);
   return random_.draw_bernoulli(rate * to_seconds(elapsed));
 }
 
 // The survivors are too congested to answer gossip, so the failure itself lowers the threshold.
 bool Election::evaluate_mass_failure(TimePoint now, double supernodes_per_candidate,
-                                     bool has_candidates) {
+                                     bool has_candidates, PoolLoss loss) {
   shortage_seconds_ += (has_candidates ? 1 : 2) * to_seconds(promotion_time_constant);
   pool_uplink_kbps_ /= 2;
   if (now >= mass_failure_end_time_) {
     mass_failure_end_time_ = now + mass_failure_duration;
     return is_replacement(now, supernodes_per_candidate);
   }
-  return is_qualified(now) && random_.draw_bernoulli(mass_failure_probability_min);
+  return loss == PoolLoss::credible && is_qualified(now) &&
+         random_.draw_bernoulli(mass_failure_probability_min);
 }
 
 bool Election::is_replacement(TimePoint now, double supernodes_per_candidate) {
@@ -219,7 +231,8 @@ bool Election::evaluate_surplus(TimePoint now, const PoolLoad& mean_load, std::s
 
 void Election::start_term(TimePoint now) {
   term_start_time_ = now;
-  surplus_duration_ = empty_pool_duration_ = {};
+  surplus_duration_ = {};
+  empty_pool_doubling_count_ = 0;
 }
 
 void Election::finish_term(TimePoint now) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "overlay/component.hpp"
+#include "supernode/election/pool_loss_evidence.hpp"
 #include "supernode/election/uptime_tracker.hpp"
 #include "supernode/pool/pool_gossip.hpp"
 
@@ -51,12 +52,14 @@ class Election {
   /// Each returns whether to promote now. `pool_size` is the number of known supernodes.
   bool evaluate_observation(TimePoint now, const PoolObservation& observation,
                             std::size_t pool_size);
-  /// `is_asked_by_clients` means that they remember this peer as a supernode.
-  bool evaluate_empty_pool(TimePoint now, bool is_asked_by_clients = false);
+  /// `is_asked_by_clients` means that they have cached this peer. If the `loss` is unconfirmed,
+  /// only the replacements promote at once.
+  bool evaluate_empty_pool(TimePoint now, PoolLoss loss, double supernodes_per_candidate,
+                           bool is_asked_by_clients);
   /// All of this peer's own attachments have failed together. `supernodes_per_candidate` is 0 if it
   /// is unknown. Without `has_candidates`, a peer without history has no better one to wait for.
   bool evaluate_mass_failure(TimePoint now, double supernodes_per_candidate = 0,
-                             bool has_candidates = true);
+                             bool has_candidates = true, PoolLoss loss = PoolLoss::credible);
   /// Returns whether this peer is qualified, and among those that would replace a failed pool.
   bool is_replacement(TimePoint now, double supernodes_per_candidate);
   /// `waiting_load` is that of the clients that remember this peer as a supernode and ask it.
@@ -95,8 +98,8 @@ class Election {
   double deficit_ = 0;
   /// The integral of the deficit, capped at 1, over the current shortage.
   double shortage_seconds_ = 0;
-  /// How long this peer has been qualified and has found no supernode.
-  Duration empty_pool_duration_{};
+  /// How long this peer has been qualified and has found no supernode, in doubling times.
+  double empty_pool_doubling_count_ = 0;
   Duration surplus_duration_{};
   std::optional<TimePoint> evaluation_time_;
   TimePoint term_start_time_;

@@ -37,10 +37,18 @@ void RoleReporter::send_report(TimePoint now, const overlay::RoleReport& report)
   report_time_ = now;
   unanswered_since_ = std::min(unanswered_since_, now);
   interval_factor_ = 0.75 + random_.draw_fraction() / 2;
-  directory_.report_role(
-      now, report, [this, role = report.role](TimePoint now, Result<overlay::PoolSample> result) {
-        handle_result(now, role, std::move(result));
-      });
+  directory_.report_role(now, report,
+                         [this, role = report.role, number = ++request_count_](
+                             TimePoint now, Result<overlay::PoolSample> result) {
+                           if (number == request_count_) {
+                             handle_result(now, role, std::move(result));
+                           }
+                         });
+}
+
+void RoleReporter::expedite_report() {
+  is_request_open_ = false;
+  retry_time_ = TimePoint::min();
 }
 
 bool RoleReporter::is_directory_silent(TimePoint now) const {
@@ -55,14 +63,17 @@ std::size_t RoleReporter::count_listed_supernodes(TimePoint now) const {
   return has_reported() && now - sample_time_ <= listing_lifetime ? sample_.supernodes.size() : 0;
 }
 
-double RoleReporter::compute_supernodes_per_candidate(TimePoint failure_time) const {
-  const double supernode_count =
+double RoleReporter::compute_supernodes_per_candidate(TimePoint failure_time,
+                                                      double supernode_count_max) const {
+  const double listed_count =
       has_sample_since(failure_time) ? previous_supernode_count_ : sample_.supernode_count;
+  const double supernode_count = std::min(listed_count, supernode_count_max);
+  const double surplus_count = listed_count - supernode_count;
   if (sample_.candidate_count > 0) {
-    return supernode_count / sample_.candidate_count;
+    return supernode_count / (sample_.candidate_count + surplus_count);
   }
   return sample_.partners.size() < listed_partner_count_max
-             ? supernode_count / static_cast<double>(sample_.partners.size() + 1)
+             ? supernode_count / (static_cast<double>(sample_.partners.size() + 1) + surplus_count)
              : 0;
 }
 

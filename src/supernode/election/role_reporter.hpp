@@ -18,6 +18,9 @@ class RoleReporter {
   bool is_report_due(TimePoint now, Role role, bool needs_sample) const;
   void send_report(TimePoint now, const overlay::RoleReport& report);
 
+  /// The network has just begun to work. Makes a report due, unless the last one was answered.
+  void expedite_report();
+
   const overlay::PoolSample& get_sample() const { return sample_; }
   /// Both stand in for a part of the sample until the directory answers.
   void set_observed_address(const Address& address) { sample_.observed_address = address; }
@@ -31,6 +34,8 @@ class RoleReporter {
   bool is_directory_reachable() const { return reported_role_ && failure_count_ == 0; }
   /// Returns whether a report has had no answer, not even a refusal, after three transmissions.
   bool is_directory_silent(TimePoint now) const;
+  /// Call from the SampleHandler.
+  Duration get_round_trip() const { return sample_time_ - report_time_; }
   bool has_reported() const { return reported_role_.has_value(); }
   bool has_sample_since(TimePoint time) const { return has_reported() && sample_time_ >= time; }
   bool has_recent_sample(TimePoint now) const;
@@ -39,8 +44,8 @@ class RoleReporter {
   std::size_t count_listed_supernodes(TimePoint now) const;
   /// Without candidates, it counts the unproven peers, or returns 0 if the sample may omit some.
   /// The supernodes are those from before `failure_time`, because drains and promotions change
-  /// their count at once.
-  double compute_supernodes_per_candidate(TimePoint failure_time) const;
+  /// their count at once. Those beyond `supernode_count_max` count as candidates.
+  double compute_supernodes_per_candidate(TimePoint failure_time, double supernode_count_max) const;
 
  private:
   void handle_result(TimePoint now, Role role, Result<overlay::PoolSample> result);
@@ -59,6 +64,7 @@ class RoleReporter {
   TimePoint retry_time_ = TimePoint::min();
   /// Scales the current interval, so that peers that started together drift apart.
   double interval_factor_ = 1;
+  std::uint32_t request_count_ = 0;
   std::uint8_t failure_count_ = 0;
   bool is_request_open_ = false;
 };

@@ -35,12 +35,13 @@ constexpr double compute_shortage_count(const SupernodeConfig& limits) {
                     200.0);
 }
 
+/// Each supernode adds to the index's traffic, so the reserve at most triples the pool.
+inline constexpr double reserve_count_min = 64;
+
 /// Returns the count above which the pool grows while it has good candidates: what leaves the
 /// survivors enough uplink when most of the pool fails at once.
 constexpr double compute_target_count(const SupernodeConfig& limits) {
   constexpr double mass_failure_client_kbps = 25;
-  /// Each supernode adds to the index's traffic, so the reserve at most triples the pool.
-  constexpr double reserve_count_min = 64;
   return std::min(compute_shortage_count(limits),
                   std::max(limits.uplink_kbps / mass_failure_client_kbps, reserve_count_min));
 }
