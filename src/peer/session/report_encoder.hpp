@@ -9,10 +9,14 @@
 namespace cedarline::peer {
 
 /// The directory dates a missed call by its age, which `request` states as of `start_time`. The
-/// result encodes each transmission with the age that it has then.
+/// result encodes each transmission with the age that it has then. It is empty for any other
+/// request.
 inline std::function<Bytes(TimePoint now)> create_report_encoder(
-    TimePoint start_time, directory::proto::SessionRequest request) {
-  return [start_time, request = std::move(request)](TimePoint now) {
+    TimePoint start_time, const directory::proto::SessionRequest& request) {
+  if (!request.has_report_missed_calls()) {
+    return nullptr;
+  }
+  return [start_time, request](TimePoint now) {
     directory::proto::SessionRequest copy = request;
     for (auto& report : *copy.mutable_report_missed_calls()->mutable_reports()) {
       const auto age = std::chrono::seconds(report.age_seconds()) + (now - start_time);

@@ -161,9 +161,7 @@ void Session::send_request(TimePoint now, proto::SessionRequest request, TimePoi
   options.schedule = paths.schedule.empty() ? options.schedule : paths.schedule;
   options.tunnels = std::move(paths.tunnels);
   options.plaintext = wire::serialize_message(request);
-  if (request.has_report_missed_calls()) {
-    options.encode_plaintext = create_report_encoder(now, request);
-  }
+  options.encode_plaintext = create_report_encoder(now, request);
   RequestKind kind = is_write ? RequestKind::write : RequestKind::read;
   if (request.has_sign_out()) {
     kind = RequestKind::sign_out;

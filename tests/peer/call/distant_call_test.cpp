@@ -49,6 +49,25 @@ TEST_F(CallTest, DistantCallerRelaysThroughItsNearestAttachment) {
   EXPECT_EQ(std::ranges::count(caller.path.relays, nearest), 1);
 }
 
+struct DistantRelayOnlyCallerTest : CallTest {
+  void expect_ring(Duration rtt) {
+    network.one_way_delay = rtt / 2;
+    caller.is_relay_only = true;
+    sign_in_both();
+    network.run_for(3s);
+    EXPECT_EQ(wait_for_reply(caller, dial_callee(caller)), std::nullopt);
+  }
+};
+
+TEST_F(DistantRelayOnlyCallerTest, HearsOfTheRingAtRoundTripsOf700Milliseconds) {
+  expect_ring(700ms);
+}
+
+// journal/decisions/ring-latency.md#the-relay-only-caller
+TEST_F(DistantRelayOnlyCallerTest, ExpectedFailureHearsOfTheRingAtRoundTripsOf800Milliseconds) {
+  expect_ring(800ms);
+}
+
 struct EarlyAnswerTest : CallTest {
   /// Returns whether a callee who answers `answer_delay` after the ring has two-way audio within 1
   /// s of the command.
