@@ -11,13 +11,14 @@ The directory cannot tell such a token from a new one. Refusing the same second 
 after `reset_password`, and refusing the tolerated skew locks the user out for 60 s. The lockout was chosen, because it fails to the safe side, and after a reset
 the user has the new password. Tolerating only 5 s would shorten it, but refuse every token of a service whose clock is further ahead.
 
-## Cached lists on other devices
+## Cached lists on other devices (fixed)
 
-`delete_account` erases the `contacts` file and the chosen presence of its own device. After the operator's `delete-account`, after `outcome_unknown`, and on
-earlier devices, both stay. The name's next account uses neither: its list version is higher, and the deletion's epoch outdates the choice.
+`delete_account` erased the `contacts` file only on its own device. After the operator's `delete-account`, after `outcome_unknown`, and on earlier devices, it stayed.
 
-It is open because a notice does not say why a session has ended. Erasing the cache at every `superseded` would also drop the unconfirmed
-blocks and removals of an account that still exists.
+A notice could say why a session has ended, but a device that had been replaced or signed out before the deletion would never get one. So a device now erases its lists and display names whenever it can no longer resume,
+and at every start without a session. I had feared for its unconfirmed blocks and removals; but the next login voids those writes, and [reads the lists](session-without-lists.md) before it succeeds.
+
+The price is that read at each login after a sign-out. The chosen presence stays, since it may be an `invisible` that the directory has missed; the deletion's epoch outdates it. `StoredListsTest` covers the other routes.
 
 ## Leading zeros (fixed)
 

@@ -41,8 +41,28 @@ to a safety protocol: a device key that signs the confirmation itself would save
 `FalseLoadsDemoteNoSupernodeThatIsNeeded` failed with early refusals. It also failed on 2 of 12 other streams without them, and on 3 of 12 with them. False gossip could demote any supernode below its target.
 Its own load must now be a surplus too, and all 12 pass.
 
-## Hint updates (open)
+## Hint updates
 
-`real-morning` has a directory amplification of 2.0, against a bound of 1.5: nearly every restart also updates its location hint. `redial-morning` had 2.03 before cold standbys, and `sharp-storm`, whose links come up at once, has 1.18.
-From reading the code, not from a trace: a restored session starts with an empty hint. If it attaches before its resume is granted, `DirectoryFallback` takes the hint for stale after 150 ms. Storing the hint with the
-session would avoid that where one of its supernodes is still attached.
+`real-morning` had a directory amplification of 2.0, against a bound of 1.5. I had guessed from the code that a restored session takes its empty hint for stale. A trace of 3,000 clients showed that such an update never leaves the device.
+It had two other causes, both only where the link comes up after the process:
+
+| Cause | Change |
+|---|---|
+| The attempts to attach had moved on through the cache when the link came up, while the resume still proposed its first three supernodes. The grant then set a hint without any attachment | The proposal stands in for the hint until the grant, so the client returns to those three |
+| After 3 to 6 s without an attachment, the client asked for supernodes, which the grant brings anyway | No such request while the resume's probes are unanswered. In the trace, 631 fell to 2 |
+
+`cedarline simulate scenarios/real-morning.toml`, one run each. The two changes were not measured apart.
+
+| | Before | After |
+|---|---|---|
+| Amplification | 2.03 | 1.445 |
+| Attempts to re-attach | 5,975 | 1,812 |
+| Resumes | 6,392 | 6,746 |
+| Failed calls, of about 2,790 | 2 | 1 |
+| `audio_gap_p99`, which is the worst of about 70 gaps | 1.50 s | 3.02 s, after a relay's failure; not traced |
+
+Of the attempts that began in the 5 s before a link came up, the checker counts only the last, which is now more often the resume. With 3,000 clients the amplification fell from 1.88 to 1.53.
+`LateLinkTest` failed before for three of its four delays.
+
+[With 300,000 clients](../results/time-at-full-size.md), those that restarted in the outage seemed to repeat their hint update every 15 to 25 s. By the code and the rate, those were background resumes, which count as attempts to re-attach.
+4a052184 has since spread them ten times wider. Password sign-ins that are retried during an outage count too, so that scenario still exceeds 1.5 without any re-attach.

@@ -22,9 +22,9 @@ Each needs a state directory that is rolled back while the directory is away. Th
 |---|---|
 | A blocked contact saw the device online. Witnesses refused its rings, but confirmed its ticket without comparing the lists' version | Fixed: they answer `list_outdated`. The device still reports `signed_in`, since its ticket is current, but has no presence until it has read its lists. Test: `BlockedContactSeesNoPresence` |
 | The blocked caller rang, 5 of 5 times, while any list change waited for the resume. The stated version counted that change, which had not been sent | Fixed: open changes count only after the grant. Test: `BlockedCallerDoesNotRingWhileAListChangeWaitsForTheResume` |
-| The same if the process is killed while a block or a removal waits. It is stored as unconfirmed, and so passes for the lost block | Open. The record does not say that it was never sent. Holding it until the grant would need a second store before it is sent. Test: `ExpectedFailureUnsentBlockHidesNoEarlierOne` |
-| A device from before `set_presence invisible` shows as online, and rings for strangers. One from before a `remove_contact` by an invisible user without blocks rings for that contact | Open. Witnesses hear of neither change. A fix needs a floor for each, which was too large for the time left. Test of the first: `ExpectedFailureRolledBackDeviceStaysInvisible` |
+| The same if the process is killed while a block or a removal waits. It is stored as unconfirmed, and so passes for the lost block | [Fixed](../decisions/rolled-back-privacy.md). Test: `UnsentBlockHidesNoEarlierOne` |
+| A device from before `set_presence invisible` shows as online, and rings for strangers. One from before a `remove_contact` by an invisible user without blocks rings for that contact | [Fixed](../decisions/rolled-back-privacy.md), within stated limits. Tests: `RolledBackChoiceTest` |
 
-By the code, the first fix misses a session that the directory validates before it grants the resume, as in a storm: that reply has no list version either. This was not run.
+By the code, the first fix misses a session that the directory validates before it grants the resume, as in a storm: that reply had no list version either. It has one now.
 
 Once, 5 s after a third of the supernodes had restarted in an outage, a user who turned invisible showed as offline, then online for 8 s, and then offline. That is within `presence_lag`.

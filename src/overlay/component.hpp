@@ -34,6 +34,7 @@ enum class Change : std::uint8_t {
   session_replacing,    ///< This device replaces its own session. signed_out follows.
   session_confirmed,    ///< A restored session has its first Confirmation, and reports `signed_in`.
   session_resumed,      ///< The directory has granted a restored session, which continues.
+  invisibility_unstored,  ///< The user has turned invisible, and the directory may not learn of it.
 };
 
 /// A session whose existence the directory, or the holder of a certificate, has stated.

@@ -10,6 +10,7 @@
 #include "overlay/component.hpp"
 #include "protocol/directory/client_distance.hpp"
 #include "protocol/directory/evidence.hpp"
+#include "protocol/directory/invisibility_version.hpp"
 
 namespace cedarline::overlay {
 
@@ -84,6 +85,7 @@ struct SessionInfo {
   bool is_resumed = false;
   /// Of the session that stored chosen_presence. See SignInGrant::presence_epoch.
   Epoch presence_epoch{};
+  directory::InvisibilityVersion invisibility_version{};
   Confirmation confirmation = Confirmation::directory;
   /// ContactAccess::epoch_floor at the grant.
   std::uint32_t epoch_floor = 0;
@@ -263,7 +265,8 @@ class DirectoryService {
 
   /// Stores `presence` with the account, and repeats the request until it succeeds or the session
   /// ends.
-  virtual void store_presence(TimePoint /*now*/, Presence /*presence*/) {}
+  virtual void store_presence(TimePoint /*now*/, Presence /*presence*/,
+                              directory::InvisibilityVersion /*version*/) {}
 
   /// A write, after which a read of the lists gives the new key.
   virtual void replace_presence_key(TimePoint now, Callback<> callback) = 0;

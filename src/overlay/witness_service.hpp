@@ -14,6 +14,18 @@ struct WitnessPermit {
 struct DeviceState {
   std::uint32_t list_version = 0;
   std::uint32_t installation_tag = 0;
+  directory::InvisibilityVersion invisibility_version{};
+};
+
+/// The stored state that decides who sees and rings the user, which a rollback can outdate.
+class PrivacyState {
+ public:
+  virtual ~PrivacyState() = default;
+
+  virtual std::uint32_t get_list_version() const = 0;
+  virtual directory::InvisibilityVersion get_invisibility_version() const = 0;
+  /// Turns the user invisible. Only for a restored session that has published nothing.
+  virtual void handle_lost_invisibility(TimePoint now) = 0;
 };
 
 /// Each call draws a nonce, asks one attachment, and the others when that one is overdue. It
@@ -24,6 +36,7 @@ struct DeviceState {
 /// - `stale_state`: the quorum of a confirmation holds any other later session or revocation.
 /// - `cancelled`: the same for the caller, who has been replaced or has signed out.
 /// - `blocked`: the lists have had a later `list_version`, so its list may lack a block.
+/// - `cancelled`, for a confirmation: the quorum holds a later invisibility version.
 /// - `unavailable`: no quorum answered. It follows at once if no attachment holds a roster.
 class WitnessService {
  public:

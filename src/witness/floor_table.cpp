@@ -27,7 +27,10 @@ bool visit_entries(std::string_view field, const auto& visitor) {
 }  // namespace
 
 bool FloorTable::raise_floor(const directory::Floor& floor) {
-  if (floor.has_detail()) {
+  if (directory::is_change_of_login(floor.invisibility_version, floor.login_epoch)) {
+    raise_invisibility_version(floor.user, floor.invisibility_version);
+  }
+  if (floor.installation_tag != 0 || floor.list_version != 0) {
     raise_detail(floor.user, {floor.installation_tag != 0 ? floor.login_epoch : 0,
                               floor.installation_tag, floor.list_version});
   }
@@ -85,6 +88,22 @@ bool FloorTable::is_list_outdated(const link::SessionId& session,
          process->second.list_version > list_version;
 }
 
+bool FloorTable::is_presence_outdated(const link::SessionId& session,
+                                      directory::InvisibilityVersion version) const {
+  const auto entry = invisibility_versions_.find(session.user);
+  return entry != invisibility_versions_.end() && entry->second > version &&
+         directory::is_change_of_login(entry->second, get_login_epoch(session.epoch));
+}
+
+bool FloorTable::raise_invisibility_version(UserId user, directory::InvisibilityVersion version) {
+  if (version == directory::InvisibilityVersion{} || version <= invisibility_versions_[user]) {
+    return false;
+  }
+  invisibility_versions_[user] = version;
+  mark_changed(user);
+  return true;
+}
+
 bool FloorTable::has_other_process(const crypto::TicketClaims& claims) const {
   const auto process = processes_.find(claims.user);
   return process != processes_.end() && process->second.epoch == claims.epoch &&
@@ -120,9 +139,9 @@ void FloorTable::mark_changed(UserId user) {
 
 void FloorTable::erase_users(const std::function<bool(UserId)>& predicate) {
   const auto matches = [&](const auto& entry) { return predicate(entry.first); };
-  const std::size_t erased_count = absl::erase_if(floors_, matches) +
-                                   absl::erase_if(details_, matches) +
-                                   absl::erase_if(processes_, matches);
+  const std::size_t erased_count =
+      absl::erase_if(floors_, matches) + absl::erase_if(details_, matches) +
+      absl::erase_if(processes_, matches) + absl::erase_if(invisibility_versions_, matches);
   needs_snapshot_ |= erased_count > 0;
 }
 
@@ -136,6 +155,10 @@ void FloorTable::write_changes(proto::StoredState& record) const {
     }
     if (const auto entry = processes_.find(user); entry != processes_.end()) {
       append_entry(*record.mutable_processes(), *entry);
+    }
+    if (const auto entry = invisibility_versions_.find(user);
+        entry != invisibility_versions_.end()) {
+      append_entry(*record.mutable_invisibility_versions(), *entry);
     }
   }
 }
@@ -151,6 +174,9 @@ void FloorTable::write_snapshot(proto::StoredState& record) {
   for (const auto& entry : processes_) {
     append_entry(*record.mutable_processes(), entry);
   }
+  for (const auto& entry : invisibility_versions_) {
+    append_entry(*record.mutable_invisibility_versions(), entry);
+  }
   changed_users_.clear();
   needs_snapshot_ = false;
 }
@@ -164,7 +190,10 @@ bool FloorTable::merge_record(const proto::StoredState& record, bool is_snapshot
                                    std::bind_front(&FloorTable::raise_login_epoch, this)) &&
       visit_entries<Detail>(record.details(), std::bind_front(&FloorTable::raise_detail, this)) &&
       visit_entries<ProcessRecord>(record.processes(),
-                                   std::bind_front(&FloorTable::raise_process, this));
+                                   std::bind_front(&FloorTable::raise_process, this)) &&
+      visit_entries<directory::InvisibilityVersion>(
+          record.invisibility_versions(),
+          std::bind_front(&FloorTable::raise_invisibility_version, this));
   if (is_snapshot) {
     changed_users_.clear();
     needs_snapshot_ = false;

@@ -33,6 +33,11 @@ class FloorTable {
   /// list version.
   bool is_list_outdated(const link::SessionId& session, std::uint32_t list_version) const;
 
+  bool is_presence_outdated(const link::SessionId& session,
+                            directory::InvisibilityVersion version) const;
+  /// Returns whether the version has risen.
+  bool raise_invisibility_version(UserId user, directory::InvisibilityVersion version);
+
   /// Returns whether another process has been confirmed with the same epoch.
   bool has_other_process(const crypto::TicketClaims& claims) const;
   /// Returns whether the record has changed.
@@ -74,6 +79,7 @@ class FloorTable {
   absl::btree_map<UserId, std::uint32_t> floors_;
   absl::btree_map<UserId, Detail> details_;
   absl::btree_map<UserId, ProcessRecord> processes_;
+  absl::btree_map<UserId, directory::InvisibilityVersion> invisibility_versions_;
   /// Incomplete while needs_snapshot_ is set.
   absl::btree_set<UserId> changed_users_;
   bool needs_snapshot_ = false;

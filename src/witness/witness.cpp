@@ -310,6 +310,13 @@ Verdict Witness::judge_confirmation(const Question& question, const crypto::Tick
   if (table.record_process(claims, question.list_version)) {
     store_.mark_changed();
   }
+  if (directory::is_change_of_login(question.invisibility_version, get_login_epoch(claims.epoch)) &&
+      table.raise_invisibility_version(claims.user, question.invisibility_version)) {
+    store_.mark_changed();
+  }
+  if (table.is_presence_outdated(question.callee, question.invisibility_version)) {
+    return Verdict::presence_outdated;
+  }
   return table.is_list_outdated(question.callee, question.list_version) ? Verdict::list_outdated
                                                                         : Verdict::granted;
 }

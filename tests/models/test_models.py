@@ -46,6 +46,8 @@ WEAKENED_RULES = [
                                   "UNSTORED_PARTY", "UNSTORED_TAKEOVER", "NO_RETENTION"]),
     ("takeovers", "is_attached", ["TAKEN_IS_STORED"]),
     ("takeovers", "is_replaced", ["TIMEOUT_ENDS_CALL"]),
+    ("invisibility", "is_chosen_invisible", ["NO_VERSION_CHECK", "EPOCH_ONLY"]),
+    ("invisibility", "was_rolled_back", ["UNCOUNTED_RETURN"]),
     ("enrollment", "is_refused", ["SINGLE_WRITE", "LATE_CANCELLATION"]),
     ("enrollment", "is_acknowledged", ["UNAWAITED_FIRST", "UNAWAITED_SECOND"]),
     ("answers", "is_command_stale", ["CLOCK_ONLY", "ANY_LATER_REPLY", "DATE_AT_REPLY",

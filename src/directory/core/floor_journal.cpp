@@ -20,6 +20,9 @@ FloorJournal::FloorJournal(KeyValueStore& store, std::size_t size_max)
     wire::Reader reader = open_versioned_value(value, "a floor");
     floors_.push_back({reader.read<UserId>(), reader.read<std::uint32_t>(),
                        reader.read<std::uint32_t>(), reader.read<std::uint32_t>()});
+    if (reader.get_remaining_size() > 0) {
+      floors_.back().invisibility_version = reader.read<InvisibilityVersion>();
+    }
     check_stored_value(reader.is_complete() && get_key_number(key) == get_position(), "a floor");
   });
 }
@@ -29,6 +32,9 @@ std::uint64_t FloorJournal::add_floor(const Floor& floor) {
   wire::Writer value;
   value.write(format_version, floor.user, floor.login_epoch, floor.installation_tag,
               floor.list_version);
+  if (floor.invisibility_version != InvisibilityVersion{}) {
+    value.write(floor.invisibility_version);
+  }
   store_.put_value(encode_store_key(KeyPrefix::floor, get_position()), value.get_view());
   if (floors_.size() > size_max_) {
     floors_.pop_front();

@@ -12,7 +12,7 @@ namespace cedarline::directory {
 /// catches up without loading its table again.
 class FloorJournal {
  public:
-  /// 24 MB. It lasts for hours at 30M users online.
+  /// 32 MB. At 30M users online, it lasts an hour if each adds a floor every 30 hours.
   static constexpr std::size_t default_size_max = 1'000'000;
 
   explicit FloorJournal(KeyValueStore& store, std::size_t size_max = default_size_max);

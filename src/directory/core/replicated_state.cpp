@@ -501,6 +501,15 @@ void ReplicatedState::apply_chosen_presence(SessionRow& row, const proto::Comman
   attributes.set_presence_epoch(row.epoch);
   attributes.set_presence_process_counter(process_counter);
   attributes.set_presence_sequence(command.sequence());
+  const InvisibilityVersion version{command.invisibility_version()};
+  const bool has_version = command.chosen_presence() == to_underlying(Presence::invisible) &&
+                           is_change_of_login(version, row.epoch);
+  if (has_version && to_underlying(version) > attributes.invisibility_version()) {
+    rosters_.add_detail(
+        {.user = row.user, .login_epoch = row.epoch, .invisibility_version = version},
+        /*is_urgent=*/false);
+  }
+  attributes.set_invisibility_version(has_version ? to_underlying(version) : 0);
   row.chosen_presence = command.chosen_presence();
   accounts_.put_account(row.user, *account);
 }
@@ -571,12 +580,11 @@ void ReplicatedState::apply_write(SessionRow& row, const proto::Command& command
   }
   row.list_version = account.list_version;
   row.has_blocked_users = account.blocked.empty() ? 0 : 1;
-  if (account.list_version != old_list_version && !account.blocked.empty() &&
-      has_revocation(command.change_lists())) {
+  if (account.list_version != old_list_version && has_revocation(command.change_lists())) {
     const std::uint32_t offset = std::max(account.version_offset, version_offsets_.minimum);
-    rosters_.add_list_floor({.user = row.user,
-                             .login_epoch = row.epoch,
-                             .list_version = offset + account.list_version});
+    rosters_.add_detail(
+        {.user = row.user, .login_epoch = row.epoch, .list_version = offset + account.list_version},
+        /*is_urgent=*/!account.blocked.empty());
   }
   if (is_changed) {
     accounts_.put_account(row.user, account);

@@ -34,12 +34,16 @@ proto::TablePage build_page(const ReplicatedState& state, const UserRange& range
       page.set_last_user(to_underlying(row->user) - 1);
       break;
     }
-    // The installation and the account's own offset would each need a read of the store.
+    // The installation, the account's own offset and the exact invisibility version would each need
+    // a read of the store.
     const std::uint32_t list_version = state.get_version_offsets().minimum + row->list_version;
     add_floor(*page.mutable_floors(),
               {.user = row->user,
                .login_epoch = row->epoch,
-               .list_version = row->has_blocked_users != 0 ? list_version : 0});
+               .list_version = row->has_blocked_users != 0 ? list_version : 0,
+               .invisibility_version = row->chosen_presence == to_underlying(Presence::invisible)
+                                           ? make_invisibility_version(make_epoch(row->epoch))
+                                           : InvisibilityVersion{}});
   }
   return page;
 }

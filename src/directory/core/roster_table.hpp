@@ -57,7 +57,8 @@ class RosterTable {
   /// Follows each rise of a login epoch, which is the floor. It replaces an unfinished fence.
   void start_fence(const Floor& floor, bool is_first_login);
   /// Follows a block. Nothing waits for the witnesses: only a rolled-back device needs them for it.
-  void add_list_floor(const Floor& floor);
+  /// One that is not urgent reaches the witnesses with their next regular directive.
+  void add_detail(const Floor& floor, bool is_urgent);
   /// Returns whether the command has taken effect.
   bool apply_command(const proto::RosterCommand& command);
   RosterEvents take_events() { return std::exchange(events_, {}); }

@@ -37,6 +37,21 @@ bool is_write_unapplied(const SessionRow& row, const Request& request) {
          row.previous_write_sequence != static_cast<std::uint8_t>(request.sequence());
 }
 
+// The session publishes before its grant, and its state directory may have been rolled back.
+void describe_own_versions(const ReplicatedState& state, const SessionRow& row,
+                           proto::Response& response) {
+  response.mutable_own_access()->set_list_version(state.get_version_offsets().minimum +
+                                                  row.list_version);
+  if (row.chosen_presence != to_underlying(Presence::invisible)) {
+    return;
+  }
+  const auto account = state.get_accounts().find_account(row.user);
+  if (const std::uint64_t version = account ? account->attributes.invisibility_version() : 0;
+      is_change_of_login(InvisibilityVersion{version}, row.epoch)) {
+    response.set_invisibility_version(version);
+  }
+}
+
 PasswordVerifier derive_deletion_verifier(const crypto::Suite& suite, const Request& request) {
   return derive_password_verifier(
       suite, *wire::parse_fixed_field<PasswordProof>(request.delete_account()));
@@ -273,10 +288,12 @@ proto::Command SessionService::build_command(TimePoint now,
     case Request::kSignOut:
       command.mutable_sign_out();
       command.set_chosen_presence(request.chosen_presence());
+      command.set_invisibility_version(request.invisibility_version());
       break;
     case Request::kStorePresence:
       command.mutable_store_presence();
       command.set_chosen_presence(request.chosen_presence());
+      command.set_invisibility_version(request.invisibility_version());
       break;
     case Request::kGetPermit:
       command.mutable_record_permit();
@@ -464,6 +481,9 @@ SessionService::Outcome SessionService::evaluate_request(TimePoint now,
       }
       describe_last_loss(context_.state.get_version_offsets(), response);
       response.set_has_unread_inbox(row.has_unread_inbox != 0);
+      if (request.has_restored_session()) {
+        describe_own_versions(context_.state, row, response);
+      }
       if (const SessionRow* party =
               context_.state.get_sessions().find_row(UserId{request.validate_session()})) {
         response.set_epoch(to_underlying(party->get_epoch()));

@@ -38,15 +38,18 @@ bool is_replacement(const ReplicatedState& state, const SignInCommand& resume) {
          row->resume_counter < resume.condition && row->epoch != resume.certificate->login_epoch;
 }
 
-Epoch find_presence_epoch(const ReplicatedState& state, const SessionRow& row) {
+void describe_chosen_presence(const ReplicatedState& state, const SessionRow& row,
+                              SignInGrant& grant) {
   const auto lock = state.lock_for_reading();
   if (row.chosen_presence == 0 && !state.get_accounts().was_deleted(row.user)) {
-    return {};
+    return;
   }
-  const auto account = state.get_accounts().find_account(row.user);
-  return account ? make_epoch(account->attributes.presence_epoch(),
-                              account->attributes.presence_process_counter())
-                 : Epoch{};
+  if (const auto account = state.get_accounts().find_account(row.user)) {
+    const proto::AccountAttributes& attributes = account->attributes;
+    grant.presence_epoch =
+        make_epoch(attributes.presence_epoch(), attributes.presence_process_counter());
+    grant.invisibility_version = InvisibilityVersion{attributes.invisibility_version()};
+  }
 }
 
 /// Returns why a committed sign-in does not own `row`. A password sign-in needs `date`.
@@ -447,7 +450,7 @@ void SignInService::send_grants(std::span<const GrantedSignIn> granted) {
     }
     // A resume reads no account, unless a device that missed the choice would reveal its user.
     if (grant.device || grant.chosen_presence == Presence::invisible) {
-      grant.presence_epoch = find_presence_epoch(context_.state, row);
+      describe_chosen_presence(context_.state, row, grant);
     }
     ++(grant.device ? context_.statistics.password_sign_in_count
                     : context_.statistics.resume_count);

@@ -17,6 +17,8 @@ struct Entry {
   UserId user{};
   Presence presence{};
   Epoch epoch{};
+  /// Of the changes to and from `invisible` in that epoch.
+  std::uint32_t invisibility_count = 0;
 };
 
 struct Choices {
@@ -38,7 +40,8 @@ Choices parse_choices(ByteView record) {
     const auto presence = static_cast<Presence>(choice.presence());
     if (to_underlying(presence) == choice.presence() && ChosenPresence::is_settable(presence)) {
       choices.entries.push_back({UserId{choice.owner()}, presence,
-                                 make_epoch(choice.login_epoch(), choice.process_counter())});
+                                 make_epoch(choice.login_epoch(), choice.process_counter()),
+                                 choice.invisibility_count()});
     } else {
       choices.has_lost_choice = true;
     }
@@ -58,8 +61,13 @@ Presence find_choice(ByteView record, UserId user) {
 }
 
 /// `offline` erases the choice of `user`.
-Bytes replace_choice(ByteView record, UserId user, Presence presence, Epoch epoch) {
+Bytes replace_choice(ByteView record, UserId user, Presence presence, Epoch epoch,
+                     bool was_invisible = false) {
   auto [entries, has_lost_choice] = parse_choices(record);
+  const auto previous = std::ranges::find(entries, user, &Entry::user);
+  const Entry replaced = previous != entries.end() ? *previous : Entry{};
+  const bool changes_invisibility =
+      was_invisible || presence == Presence::invisible || replaced.presence == Presence::invisible;
   std::erase_if(entries, [&](const auto& entry) { return entry.user == user; });
   while (presence != Presence::offline && entries.size() >= choices_max) {
     const auto visible = std::ranges::find_if(
@@ -68,7 +76,9 @@ Bytes replace_choice(ByteView record, UserId user, Presence presence, Epoch epoc
     entries.erase(visible == entries.end() ? entries.begin() : visible);
   }
   if (presence != Presence::offline) {
-    entries.push_back({user, presence, epoch});
+    const std::uint32_t count = (replaced.epoch == epoch ? replaced.invisibility_count : 0) +
+                                (changes_invisibility ? 1 : 0);
+    entries.push_back({user, presence, epoch, count});
   } else if (entries.empty()) {
     return has_lost_choice ? Bytes{damaged_record} : Bytes{};
   }
@@ -77,6 +87,7 @@ Bytes replace_choice(ByteView record, UserId user, Presence presence, Epoch epoc
     choice.set_presence(to_underlying(entry.presence));
     choice.set_login_epoch(get_login_epoch(entry.epoch));
     choice.set_process_counter(get_process_counter(entry.epoch));
+    choice.set_invisibility_count(entry.invisibility_count);
   };
   pb::StoredPresence stored;
   stored.set_format_version(format_version);
@@ -112,6 +123,17 @@ std::optional<Epoch> ChosenPresence::find_choice_epoch() const {
   return entry != choices.entries.end() ? std::optional(entry->epoch) : std::nullopt;
 }
 
+directory::InvisibilityVersion ChosenPresence::get_invisibility_version() const {
+  const Choices choices = parse_choices(record_);
+  const auto entry = std::ranges::find(choices.entries, user_, &Entry::user);
+  const auto stored = entry != choices.entries.end() ? directory::make_invisibility_version(
+                                                           entry->epoch, entry->invisibility_count)
+                                                     : directory::InvisibilityVersion{};
+  return presence_ == Presence::invisible
+             ? std::max(stored, directory::make_invisibility_version(epoch_))
+             : stored;
+}
+
 void ChosenPresence::set_initial_presence(TimePoint now, Presence presence) {
   presence_ = presence;
   initial_presence_ = presence;
@@ -137,7 +159,7 @@ void ChosenPresence::set_presence(TimePoint now, CommandId id, Presence presence
   waiting.deadline =
       std::min(waiting.deadline, context_.get_command_deadline(now) + overlay::storage_grace);
   waiting.ids.push_back(id);
-  waiting.choices[user_] = {presence, epoch_};
+  waiting.choices[user_] = {presence, epoch_, presence_ == Presence::invisible};
 }
 
 void ChosenPresence::flush_commands(TimePoint now) {
@@ -148,7 +170,7 @@ void ChosenPresence::flush_commands(TimePoint now) {
   waiting_.reset();
   Bytes record = record_;
   for (const auto& [user, choice] : commands.choices) {
-    record = replace_choice(record, user, choice.first, choice.second);
+    record = replace_choice(record, user, choice.presence, choice.epoch, choice.was_invisible);
   }
   is_writing_ = true;
   context_.state_store.commit_record(

@@ -6,6 +6,7 @@
 
 #include "base/lazy.hpp"
 #include "overlay/component.hpp"
+#include "protocol/directory/invisibility_version.hpp"
 
 namespace cedarline::presence {
 
@@ -29,6 +30,8 @@ class ChosenPresence {
   /// For the choice of a login. It takes effect at once, because the session has published nothing.
   void set_initial_presence(TimePoint now, Presence presence);
   Presence get_presence() const { return presence_; }
+  /// An invisible device has lost no `invisible`, so it states a version of its own process.
+  directory::InvisibilityVersion get_invisibility_version() const;
   void set_presence(TimePoint now, CommandId id, Presence presence);
   /// Erases the choice of the latest session's user, by a write at `store_time`.
   void erase_choice(TimePoint store_time);
@@ -38,13 +41,20 @@ class ChosenPresence {
   TimePoint poll_timeout() const { return is_writing_ ? no_deadline : waiting_->store_time; }
 
  private:
+  struct Choice {
+    Presence presence{};
+    Epoch epoch{};
+    /// The presence in effect was `invisible`, which the record may lack.
+    bool was_invisible = false;
+  };
+
   /// The set_presence commands that share the next write.
   struct WaitingCommands {
     TimePoint store_time = no_deadline;
     TimePoint deadline = no_deadline;
     std::vector<CommandId> ids;
     /// The last choice of each user among them. `offline` erases the stored one.
-    std::map<UserId, std::pair<Presence, Epoch>> choices;
+    std::map<UserId, Choice> choices;
   };
 
   overlay::Context& context_;

@@ -44,13 +44,20 @@ void ContactCache::set_blocks_outdated(TimePoint now, bool is_outdated) {
   }
 }
 
+void ContactCache::set_awaiting_grant(TimePoint now, bool is_awaiting_grant) {
+  is_awaiting_grant_ = is_awaiting_grant;
+  if (waiting_->release) {
+    schedule_immediate_store(now);
+  }
+}
+
 std::shared_ptr<const ContactTable> ContactCache::build_stored_table() const {
   const ContactTable& table = *book_.get_table();
   if (are_blocks_outdated_) {
     return std::make_shared<const ContactTable>(
         table.copy_with_blocked_users(table.get_header(), {}));
   }
-  return open_revocations_->empty()
+  return open_revocations_->empty() || is_awaiting_grant_
              ? book_.get_table()
              : std::make_shared<const ContactTable>(
                    table
@@ -66,6 +73,9 @@ void ContactCache::flush_changes(TimePoint now) {
   }
   WaitingCommands commands = *waiting_;
   waiting_.reset();
+  if (is_awaiting_grant_ && commands.release) {
+    waiting_.get_mutable().release = std::exchange(commands.release, nullptr);
+  }
   commands.deadline = std::min(
       commands.deadline, now + (commands.release ? revocation_store_timeout : reply_deadline));
   if (!book_.has_list()) {

@@ -39,6 +39,9 @@ class ContactCache {
   }
   /// While the directory has shown the lists to be outdated, they are stored without the blocks.
   void set_blocks_outdated(TimePoint now, bool is_outdated);
+  /// Before its grant a session sends no revocation, so none is stored. After a restart it would
+  /// count as possibly applied, and pass for one that a rolled-back state directory has lost.
+  void set_awaiting_grant(TimePoint now, bool is_awaiting_grant);
   /// Starts the write that is scheduled, if there is one.
   void flush_changes(TimePoint now);
 
@@ -72,6 +75,7 @@ class ContactCache {
   Lazy<OpenRevocations> open_revocations_;
   TimePoint store_time_ = no_deadline;
   bool are_blocks_outdated_ = false;
+  bool is_awaiting_grant_ = false;
 };
 
 }  // namespace cedarline::presence

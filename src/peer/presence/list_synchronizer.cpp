@@ -61,6 +61,7 @@ void ListSynchronizer::start_session(TimePoint now, const overlay::SessionInfo& 
     end_session(now);
   }
   cache_.flush_changes(now);
+  cache_.set_awaiting_grant(now, session.confirmation != overlay::Confirmation::directory);
   book_.reset_contacts(now, user);
   book_.load_cache();
   const ContactTable::Header& header = book_.get_header();
@@ -93,6 +94,7 @@ bool ListSynchronizer::has_granted_lists(const overlay::SessionInfo& session) co
 }
 
 void ListSynchronizer::handle_grant(TimePoint now, const overlay::SessionInfo& session) {
+  cache_.set_awaiting_grant(now, false);
   if (book_.has_list() && !has_granted_lists(session)) {
     own_record_.start_session(std::nullopt);
     connection_.mark_record_changed(now);
@@ -115,6 +117,7 @@ void ListSynchronizer::handle_missing_block() {
 
 void ListSynchronizer::end_session(TimePoint now) {
   cache_.flush_changes(now);
+  cache_.set_awaiting_grant(now, false);
   book_.reset_contacts(now, {});
   own_record_.start_session(std::nullopt);
   ++generation_;

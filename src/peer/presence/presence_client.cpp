@@ -23,7 +23,7 @@ PresenceClient::PresenceClient(overlay::Context& context, overlay::DirectoryServ
       connection_(context, directory, attachments, port_, *this),
       synchronizer_(context, directory, book_, cache_, connection_, own_record_),
       chosen_presence_(context, [this](TimePoint now) {
-        directory_.store_presence(now, chosen_presence_.get_presence());
+        directory_.store_presence(now, chosen_presence_.get_presence(), get_invisibility_version());
         handle_presence_changed(now);
       }) {}
 
@@ -86,6 +86,7 @@ void PresenceClient::set_presence(TimePoint now, CommandId id, Presence presence
     return;
   }
   initial_presence_.reset();  // Of an earlier sign_in, which may yet be granted.
+  is_invisibility_restored_ = false;
   chosen_presence_.set_presence(now, id, presence);
 }
 
@@ -104,21 +105,30 @@ void PresenceClient::choose_session_presence(TimePoint now, const overlay::Sessi
   // The later choice wins. An `invisible` of unknown age wins too, because that error reveals
   // nothing.
   const bool is_device_choice_kept =
-      (device_epoch && *device_epoch >= session.presence_epoch) ||
+      (device_epoch && std::pair(*device_epoch, get_invisibility_version()) >=
+                           std::pair(session.presence_epoch, session.invisibility_version)) ||
       (device_presence == Presence::invisible && device_epoch.value_or(Epoch{}) == Epoch{});
-  // A restored session may stand in for a sign-in that is being retried.
-  const std::optional<Presence> command_presence =
-      session.is_resumed && session.confirmation == overlay::Confirmation::directory
-          ? std::nullopt
-          : std::exchange(initial_presence_, std::nullopt);
+  std::optional<Presence> command_presence;
+  if (is_invisibility_restored_) {
+    command_presence = Presence::invisible;
+  } else if (!session.is_resumed || session.confirmation != overlay::Confirmation::directory) {
+    // A restored session may stand in for a sign-in that is being retried.
+    command_presence = std::exchange(initial_presence_, std::nullopt);
+  }
   const Presence presence =
       command_presence.value_or(is_device_choice_kept ? device_presence : account_presence);
   if (presence != device_presence || (command_presence && presence != account_presence)) {
     chosen_presence_.set_initial_presence(now, presence);
   }
   if (presence != account_presence) {
-    directory_.store_presence(now, presence);
+    directory_.store_presence(now, presence, get_invisibility_version());
   }
+}
+
+void PresenceClient::handle_lost_invisibility(TimePoint now) {
+  is_invisibility_restored_ = true;
+  chosen_presence_.set_initial_presence(now, Presence::invisible);
+  attachments_.set_invisible(now, true);
 }
 
 void PresenceClient::start_publication(TimePoint now, const overlay::SessionInfo& session) {
@@ -272,6 +282,7 @@ void PresenceClient::handle_change(TimePoint now, overlay::Change change) {
   } else if (change == signed_out || change == superseded) {
     connection_.end_session();
     synchronizer_.end_session(now);
+    is_invisibility_restored_ = false;
   }
 }
 

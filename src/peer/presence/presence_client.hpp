@@ -3,6 +3,7 @@
 #include <memory>
 #include <vector>
 
+#include "overlay/witness_service.hpp"
 #include "peer/presence/chosen_presence.hpp"
 #include "peer/presence/display_name_cache.hpp"
 #include "peer/presence/list_synchronizer.hpp"
@@ -14,6 +15,7 @@ namespace cedarline::peer {
 class PresenceClient final : public overlay::Component,
                              public overlay::LocationService,
                              public overlay::ContactService,
+                             public overlay::PrivacyState,
                              private link::Handler,
                              private presence::IndexConnection::Owner {
  public:
@@ -45,7 +47,11 @@ class PresenceClient final : public overlay::Component,
 
   /// Returns whether the device holds the lists of `user` at that version.
   bool has_lists(UserId user, std::uint32_t list_version, std::uint32_t epoch_floor) const;
-  std::uint32_t get_list_version() const { return book_.get_header().list_version; }
+  std::uint32_t get_list_version() const override { return book_.get_header().list_version; }
+  directory::InvisibilityVersion get_invisibility_version() const override {
+    return chosen_presence_.get_invisibility_version();
+  }
+  void handle_lost_invisibility(TimePoint now) override;
   bool may_be_blocked(UserId user) const override;
   bool is_known_stranger(UserId user) const override {
     return synchronizer_.is_book_current() && !book_.may_have_access(user);
@@ -111,6 +117,8 @@ class PresenceClient final : public overlay::Component,
   /// good.
   enum class GrantedBlocks : std::uint8_t { unknown, none, changed };
   GrantedBlocks granted_blocks_ = GrantedBlocks::unknown;
+  /// From handle_lost_invisibility until the user's next choice, or the session's end.
+  bool is_invisibility_restored_ = false;
   std::optional<UserId> call_party_;
   presence::Version call_party_version_;
   /// When the subscription of call_party_ is due; no_deadline once it has been made.

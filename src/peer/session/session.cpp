@@ -229,6 +229,7 @@ overlay::SessionInfo Session::describe_grant(const directory::SignInGrant& grant
           .chosen_presence = grant.chosen_presence,
           .is_resumed = !grant.device,
           .presence_epoch = grant.presence_epoch,
+          .invisibility_version = grant.invisibility_version,
           .epoch_floor = grant.epoch_floor,
           .may_have_blocks = grant.has_blocked_users,
           .has_unread_inbox = grant.has_unread_inbox};

@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "overlay/witness_service.hpp"
 #include "peer/session/account_commands.hpp"
 #include "peer/session/display_name_reader.hpp"
 #include "peer/session/key_renewal.hpp"
@@ -41,6 +42,10 @@ class Session final : public overlay::Component,
   void validate_session(TimePoint now, std::optional<UserId> call_party, RequestPaths paths,
                         overlay::Callback<> callback);
 
+  /// For a session without a grant. Returns the versions that the directory holds.
+  void validate_ticket(TimePoint now, TransmissionSchedule schedule,
+                       overlay::Callback<overlay::DeviceState> callback);
+
   /// Also fetches takeover notices that no supernode has taken.
   void poll_notices(TimePoint now, std::optional<UserId> call_party,
                     overlay::Callback<std::vector<std::string>> callback);
@@ -64,7 +69,7 @@ class Session final : public overlay::Component,
   bool is_attached_before_grant() const { return active_ && !active_->attachments.empty(); }
   /// Enough witnesses, or the directory without a grant, have confirmed the ticket of the session.
   void handle_confirmation(TimePoint now);
-  /// The witnesses have confirmed the ticket, and hold a later list version than the stored one.
+  /// The same, but they hold a later list version than the stored one.
   void handle_witnessed_block(TimePoint now);
   /// The witnesses hold a later login of another installation.
   void handle_witnessed_takeover(TimePoint now);
@@ -139,7 +144,8 @@ class Session final : public overlay::Component,
                              overlay::Callback<overlay::RingPermit> callback) override {
     send_permit_request(now, caller, std::move(callback), answer_schedule);
   }
-  void store_presence(TimePoint now, Presence presence) override;
+  void store_presence(TimePoint now, Presence presence,
+                      directory::InvisibilityVersion version) override;
   void replace_presence_key(TimePoint now, overlay::Callback<> callback) override;
   void fetch_location_hint(TimePoint now, UserId user,
                            overlay::Callback<overlay::Location> callback) override;
@@ -176,6 +182,8 @@ class Session final : public overlay::Component,
     std::uint8_t presence_failure_count = 0;
     std::uint8_t unconfirmed_hint_count = 0;
     bool has_unsettled_write = false;
+    /// Of `unstored_presence`.
+    directory::InvisibilityVersion invisibility_version{};
     /// These two only before the grant.
     std::uint64_t resume_token = 0;
     overlay::AddressList attachments;

@@ -155,6 +155,7 @@ void Session::send_request(TimePoint now, proto::SessionRequest request, TimePoi
   } else if (request.has_store_presence() || request.has_sign_out()) {
     request.set_chosen_presence(to_underlying(active_->unstored_presence));
     request.set_sequence(++active_->presence_sequence);
+    request.set_invisibility_version(to_underlying(active_->invisibility_version));
   } else if (is_background_request(request)) {
     options.schedule = background_schedule;
   }
@@ -296,6 +297,19 @@ void Session::validate_session(TimePoint now, std::optional<UserId> call_party, 
                adapt_callback(std::move(callback), convert), std::move(paths));
 }
 
+void Session::validate_ticket(TimePoint now, TransmissionSchedule schedule,
+                              overlay::Callback<overlay::DeviceState> callback) {
+  proto::SessionRequest request;
+  request.set_validate_session(0);
+  const auto convert = [](TimePoint /*now*/, const proto::Response& response) {
+    return overlay::DeviceState{
+        .list_version = response.own_access().list_version(),
+        .invisibility_version = directory::InvisibilityVersion{response.invisibility_version()}};
+  };
+  send_request(now, std::move(request), now + command_timeout,
+               adapt_callback(std::move(callback), convert), {schedule});
+}
+
 void Session::poll_notices(TimePoint now, std::optional<UserId> call_party,
                            overlay::Callback<std::vector<std::string>> callback) {
   proto::SessionRequest request;
@@ -311,9 +325,15 @@ void Session::poll_notices(TimePoint now, std::optional<UserId> call_party,
                adapt_callback(std::move(callback), convert), {poll_schedule});
 }
 
-void Session::store_presence(TimePoint now, Presence presence) {
+void Session::store_presence(TimePoint now, Presence presence,
+                             directory::InvisibilityVersion version) {
   if (active_) {
     active_->unstored_presence = presence;
+    active_->invisibility_version =
+        presence == Presence::invisible ? version : directory::InvisibilityVersion{};
+    if (presence == Presence::invisible && (!has_grant() || active_->presence_failure_count > 0)) {
+      context_.broadcast.handle_change(now, overlay::Change::invisibility_unstored);
+    }
     if (has_grant() && !active_->is_storing_presence) {
       send_unstored_presence(now);
     }
@@ -331,28 +351,32 @@ void Session::send_unstored_presence(TimePoint now) {
   };
   proto::SessionRequest request;
   request.mutable_store_presence();
-  send_request(now, std::move(request), now + command_timeout,
-               [this, is_same_session, presence = active_->unstored_presence](
-                   TimePoint now, const Result<proto::Response>& result) {
-                 if (!is_same_session()) {
-                   return;
-                 }
-                 Duration delay = presence_store_interval;
-                 std::uint8_t& failure_count = active_->presence_failure_count;
-                 if (!result) {
-                   delay = result.error().retry_after +
-                           presence_store_backoff.draw_delay(context_.random, failure_count);
-                 } else if (active_->unstored_presence == presence) {
-                   active_->unstored_presence = Presence::offline;
-                 }
-                 failure_count = result ? 0 : std::min(failure_count + 1, UINT8_MAX);
-                 timers_.schedule_callback(now + delay, [this, is_same_session](TimePoint time) {
-                   if (is_same_session()) {
-                     send_unstored_presence(time);
-                   }
-                 });
-               },
-               {active_->presence_failure_count > 0 ? silence_schedule : TransmissionSchedule()});
+  send_request(
+      now, std::move(request), now + command_timeout,
+      [this, is_same_session, presence = active_->unstored_presence](
+          TimePoint now, const Result<proto::Response>& result) {
+        if (!is_same_session()) {
+          return;
+        }
+        Duration delay = presence_store_interval;
+        std::uint8_t& failure_count = active_->presence_failure_count;
+        if (!result) {
+          delay = result.error().retry_after +
+                  presence_store_backoff.draw_delay(context_.random, failure_count);
+        } else if (active_->unstored_presence == presence) {
+          active_->unstored_presence = Presence::offline;
+        }
+        if (!result && failure_count == 0 && active_->unstored_presence == Presence::invisible) {
+          context_.broadcast.handle_change(now, overlay::Change::invisibility_unstored);
+        }
+        failure_count = result ? 0 : std::min(failure_count + 1, UINT8_MAX);
+        timers_.schedule_callback(now + delay, [this, is_same_session](TimePoint time) {
+          if (is_same_session()) {
+            send_unstored_presence(time);
+          }
+        });
+      },
+      {active_->presence_failure_count > 0 ? silence_schedule : TransmissionSchedule()});
 }
 
 void Session::fetch_location_hint(TimePoint now, UserId user,

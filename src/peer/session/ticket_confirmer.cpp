@@ -42,7 +42,7 @@ void TicketConfirmer::handle_change(TimePoint now, overlay::Change change) {
   } else if ((change == signed_in || change == session_resumed) && session_.has_grant() &&
              session->is_resumed && !is_shown_) {
     schedule_background_request(now);
-  } else if (change == user_blocked) {
+  } else if (change == user_blocked || change == invisibility_unstored) {
     request_time_ = std::min(request_time_, now + block_confirmation_delay);
   }
 }
@@ -67,16 +67,28 @@ void TicketConfirmer::handle_timeout(TimePoint now) {
   // A read needs no sign-in slot, and costs the directory far less than 31 signatures cost the
   // pool.
   request_time_ = now + validation_overdue_delay;
-  session_.validate_session(
-      now, std::nullopt, {validation_hedge_schedule},
-      [this, session_count = session_count_](TimePoint time, const Result<>& result) {
-        if (result && session_count == session_count_ && !session_.is_session_reported()) {
-          if (!is_shown_) {
-            schedule_background_request(time);
-          }
-          session_.handle_confirmation(time);
+  session_.validate_ticket(
+      now, validation_hedge_schedule,
+      [this, session_count = session_count_](TimePoint time,
+                                             const Result<overlay::DeviceState>& current) {
+        if (current && session_count == session_count_ && !session_.is_session_reported()) {
+          handle_validation(time, *current);
         }
       });
+}
+
+void TicketConfirmer::handle_validation(TimePoint now, const overlay::DeviceState& current) {
+  if (!is_shown_) {
+    schedule_background_request(now);
+  }
+  if (current.invisibility_version > privacy_.get_invisibility_version()) {
+    privacy_.handle_lost_invisibility(now);
+  }
+  if (current.list_version > privacy_.get_list_version()) {
+    session_.handle_witnessed_block(now);
+  } else {
+    session_.handle_confirmation(now);
+  }
 }
 
 void TicketConfirmer::ask_witnesses(TimePoint now) {
@@ -89,7 +101,8 @@ void TicketConfirmer::ask_witnesses(TimePoint now) {
   is_shown_ = true;
   witnesses_.confirm_ticket(
       now, *ticket,
-      {get_list_version_(), directory::get_installation_tag(session_.get_installation_id())},
+      {privacy_.get_list_version(), directory::get_installation_tag(session_.get_installation_id()),
+       privacy_.get_invisibility_version()},
       [this, session_count = session_count_](TimePoint time, const Result<>& result) {
         if (session_count == session_count_) {
           handle_result(time, result);
@@ -102,6 +115,12 @@ void TicketConfirmer::handle_result(TimePoint now, const Result<>& result) {
     session_.handle_confirmation(now);
   } else if (result.error().code == ErrorCode::blocked) {
     session_.handle_witnessed_block(now);
+  } else if (result.error().code == ErrorCode::cancelled) {
+    // A session with a grant has the account's choice. The next answer judges the lists.
+    if (session_.get_session() != nullptr && !session_.is_session_reported()) {
+      privacy_.handle_lost_invisibility(now);
+      request_time_ = now;
+    }
   } else if (result.error().code == ErrorCode::superseded) {
     session_.handle_witnessed_takeover(now);
   } else if (result.error().code == ErrorCode::stale_state) {

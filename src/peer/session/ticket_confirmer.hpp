@@ -7,19 +7,15 @@ namespace cedarline::peer {
 
 /// Shows the witnesses the ticket of a resumed or restored session. They then refuse the device's
 /// earlier processes, and their answer confirms a session whose resume is overdue. After a block
-/// they learn the list's version, so that a rolled-back state directory cannot forget it.
-/// Unless the directory is known to be silent, it is asked for that confirmation first.
-/// If a restored session has ended for a newer one, they say whether that is another device's.
+/// they learn the list's version, and so of an `invisible` that the directory has missed. A
+/// rolled-back state directory can then forget neither. Unless the directory is known to be silent,
+/// it is asked for that confirmation first. If a restored session has ended for a newer one, they
+/// say whether that is another device's.
 class TicketConfirmer final : public overlay::Component {
  public:
-  using ListVersionSource = std::function<std::uint32_t()>;
-
   TicketConfirmer(Random& random, Session& session, overlay::WitnessService& witnesses,
-                  ListVersionSource get_list_version)
-      : random_(random),
-        session_(session),
-        witnesses_(witnesses),
-        get_list_version_(std::move(get_list_version)) {}
+                  overlay::PrivacyState& privacy)
+      : random_(random), session_(session), witnesses_(witnesses), privacy_(privacy) {}
 
   void handle_change(TimePoint now, overlay::Change change) override;
   void handle_notice_route_changed(TimePoint /*now*/, const overlay::NoticeRoute& route) override {
@@ -31,12 +27,13 @@ class TicketConfirmer final : public overlay::Component {
  private:
   void schedule_background_request(TimePoint now);
   void ask_witnesses(TimePoint now);
+  void handle_validation(TimePoint now, const overlay::DeviceState& current);
   void handle_result(TimePoint now, const Result<>& result);
 
   Random& random_;
   Session& session_;
   overlay::WitnessService& witnesses_;
-  ListVersionSource get_list_version_;
+  overlay::PrivacyState& privacy_;
   TimePoint request_time_ = no_deadline;
   /// Of the resume.
   TimePoint overdue_time_;

@@ -33,6 +33,8 @@ Result<WitnessPermit> convert_verdict(Verdict verdict, witness::Purpose purpose,
                         "the witnesses hold a later login of another device");
     case Verdict::caller_superseded:
       return make_error(ErrorCode::cancelled, "the witnesses hold a later session of the caller");
+    case Verdict::presence_outdated:
+      return make_error(ErrorCode::cancelled, "the witnesses hold a later invisibility version");
     case Verdict::list_outdated:
       break;
   }
@@ -79,7 +81,8 @@ witness::Inquiry WitnessClient::make_confirmation(const crypto::Ticket& ticket,
                                    session,
                                    session,
                                    device.list_version,
-                                   device.installation_tag};
+                                   device.installation_tag,
+                                   device.invisibility_version};
   return {question,
           witness::sign_ticket_proof(context_.suite, context_.keys.signing, ticket, question)};
 }
@@ -224,8 +227,9 @@ void WitnessClient::handle_deadline(TimePoint now, RequestIterator request) {
     const TimePoint send_time = now + repetition_backoff.draw_delay(context_.random, *count, 0.5);
     const witness::Question& question = request->inquiry.question;
     requests_.push_back(
-        {.inquiry = make_confirmation(request->inquiry.proof.value().ticket,
-                                      {question.list_version, question.installation_tag}),
+        {.inquiry = make_confirmation(
+             request->inquiry.proof.value().ticket,
+             {question.list_version, question.installation_tag, question.invisibility_version}),
          .deadline = send_time + command_timeout,
          .send_time = send_time,
          .repetition_count = *count + 1});

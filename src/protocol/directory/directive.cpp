@@ -19,7 +19,7 @@ static_assert(body_offset + report_base_size_max + directive_fences_max * fence_
               datagram_size_max);
 constexpr std::size_t floors_size_max = 990;
 /// With its detail, and the growth of the lists' headers.
-constexpr std::size_t floor_size_max = 30;
+constexpr std::size_t floor_size_max = 39;
 /// The other fields of a directive, and those of a page.
 constexpr std::size_t directive_base_size_max = 110;
 static_assert(body_offset + directive_base_size_max + floors_size_max <= datagram_size_max);
@@ -83,6 +83,7 @@ void add_floor(proto::Floors& floors, const Floor& floor) {
     detail.set_floor_index(floors.users_size());
     detail.set_installation_tag(floor.installation_tag);
     detail.set_list_version(floor.list_version);
+    detail.set_invisibility_version(to_underlying(floor.invisibility_version));
   }
   floors.add_users(to_underlying(floor.user));
   floors.add_login_epochs(floor.login_epoch);
@@ -98,6 +99,7 @@ std::vector<Floor> list_floors(const proto::Floors& floors) {
     Floor& floor = list.at(detail.floor_index());
     floor.installation_tag = detail.installation_tag();
     floor.list_version = detail.list_version();
+    floor.invisibility_version = InvisibilityVersion{detail.invisibility_version()};
   }
   return list;
 }

@@ -8,6 +8,7 @@
 #include "base/ids.hpp"
 #include "crypto/suite.hpp"
 #include "protocol/directory/directive.pb.h"
+#include "protocol/directory/invisibility_version.hpp"
 #include "wire/codec.hpp"
 
 namespace cedarline::directory {
@@ -23,10 +24,14 @@ struct Floor {
   std::uint32_t login_epoch = 0;
   /// Of the state directory whose login has `login_epoch`, or 0.
   std::uint32_t installation_tag = 0;
-  /// An earlier version of the user's lists may lack a block.
+  /// An earlier version of the user's lists may lack a block or a removal.
   std::uint32_t list_version = 0;
+  InvisibilityVersion invisibility_version{};
 
-  bool has_detail() const { return installation_tag != 0 || list_version != 0; }
+  bool has_detail() const {
+    return installation_tag != 0 || list_version != 0 ||
+           invisibility_version != InvisibilityVersion{};
+  }
 };
 
 /// Is 0 only for an unknown installation. Equal tags prove nothing.

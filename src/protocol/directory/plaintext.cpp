@@ -48,7 +48,7 @@ void write_grant(wire::Writer& writer, const SignInGrant& grant) {
   crypto::write_certificate(writer, grant.certificate);
   writer.write(grant.epoch, grant.login_tag, grant.session, grant.list_version, grant.epoch_floor,
                grant.supernode_count, grant.key_id, grant.chosen_presence, grant.presence_epoch,
-               static_cast<std::uint8_t>(grant.has_unread_inbox),
+               grant.invisibility_version, static_cast<std::uint8_t>(grant.has_unread_inbox),
                static_cast<std::uint8_t>(grant.has_blocked_users),
                static_cast<std::uint8_t>(grant.supernodes.size()));
   for (const Address& supernode : grant.supernodes) {
@@ -78,6 +78,7 @@ std::optional<SignInGrant> parse_grant(ByteView body) {
                     .key_id = reader.read<std::uint32_t>(),
                     .chosen_presence = reader.read<Presence>(),
                     .presence_epoch = reader.read<Epoch>(),
+                    .invisibility_version = reader.read<InvisibilityVersion>(),
                     .has_unread_inbox = reader.read<std::uint8_t>() != 0,
                     .has_blocked_users = reader.read<std::uint8_t>() != 0};
   grant.supernodes.resize(reader.read<std::uint8_t>());

@@ -8,6 +8,7 @@
 
 #include "crypto/ticket.hpp"
 #include "protocol/directory/envelope.hpp"
+#include "protocol/directory/invisibility_version.hpp"
 
 namespace cedarline::directory {
 
@@ -83,6 +84,8 @@ struct SignInGrant {
   Presence chosen_presence = Presence::offline;
   /// Of the session that stored chosen_presence. 0 for a resume, unless that is `invisible`.
   Epoch presence_epoch{};
+  /// 0 unless chosen_presence is `invisible`.
+  InvisibilityVersion invisibility_version{};
   /// The account has missed calls or contact requests that no device has reported as events.
   bool has_unread_inbox = false;
   /// If not, a device can ring through witnesses before it has read its lists.
@@ -95,7 +98,7 @@ struct SignInGrant {
 /// Without SignInGrant::first_list_page.
 inline constexpr std::size_t grant_reply_size_max =
     5 + crypto::certificate_size_max + 2 * sizeof(Credential) + 5 * sizeof(std::uint32_t) +
-    2 * sizeof(Epoch) + sample_size_max * wire::address_size;
+    2 * sizeof(Epoch) + sizeof(InvisibilityVersion) + sample_size_max * wire::address_size;
 
 struct Failure {
   ErrorCode code{};

@@ -19,6 +19,8 @@ using Request = proto::SessionRequest;
 constexpr std::size_t access_size_max = 34;
 /// Two varints with their tags.
 constexpr std::size_t loss_cut_size_max = 12;
+/// The own list version and invisibility version.
+constexpr std::size_t own_versions_size_max = 18;
 /// Holds a display name with a permit, or two samples of addresses.
 constexpr std::size_t medium_reply_size_max = 168;
 /// An audit order, the listings, the eviction and the count of primary clients.
@@ -63,7 +65,7 @@ std::size_t get_reply_size_max(const Request& request) {
       return short_reply_size_max + access_size_max * request.change_lists().changes_size();
     case Request::kValidateSession:
       // Each element of the field takes a tag and a length.
-      return short_reply_size_max +
+      return short_reply_size_max + (request.has_restored_session() ? own_versions_size_max : 0) +
              (request.needs_notices() ? polled_notices_max * (single_notice_size + 3) : 0);
     case Request::kGetProfile:
     case Request::kGetSupernodes:

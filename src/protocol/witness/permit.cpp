@@ -50,12 +50,18 @@ Attestation sign_attestation(const crypto::Suite& suite, const crypto::SigningKe
 void write_question(wire::Writer& writer, const Question& question) {
   writer.write(question.purpose, question.nonce, question.caller, question.callee,
                question.list_version, question.installation_tag);
+  if (question.purpose == Purpose::confirmation) {
+    writer.write(question.invisibility_version);
+  }
 }
 
 std::optional<Question> read_question(wire::Reader& reader) {
-  const Question question{reader.read<Purpose>(),         reader.read<Nonce>(),
-                          reader.read<link::SessionId>(), reader.read<link::SessionId>(),
-                          reader.read<std::uint32_t>(),   reader.read<std::uint32_t>()};
+  Question question{reader.read<Purpose>(),         reader.read<Nonce>(),
+                    reader.read<link::SessionId>(), reader.read<link::SessionId>(),
+                    reader.read<std::uint32_t>(),   reader.read<std::uint32_t>()};
+  if (question.purpose == Purpose::confirmation) {
+    question.invisibility_version = reader.read<directory::InvisibilityVersion>();
+  }
   const bool has_valid_purpose =
       question.purpose == Purpose::ring ||
       (question.purpose == Purpose::confirmation && question.caller == question.callee);

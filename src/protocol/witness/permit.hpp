@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "link/port.hpp"
+#include "protocol/directory/invisibility_version.hpp"
 #include "protocol/witness/roster.hpp"
 
 namespace cedarline::witness {
@@ -27,6 +28,8 @@ struct Question {
   std::uint32_t list_version = 0;
   /// Only in a confirmation. See directory::get_installation_tag.
   std::uint32_t installation_tag = 0;
+  /// The same. Anyone can ask for a ring, and could so find out who has turned invisible.
+  directory::InvisibilityVersion invisibility_version{};
   bool operator==(const Question&) const = default;
 };
 
@@ -39,8 +42,10 @@ enum class Verdict : std::uint8_t {
   list_outdated,
   /// Only for a confirmation: the later login is known to be that of another installation.
   taken_over,
+  /// Only for a confirmation: the login has had a later invisibility version.
+  presence_outdated,
 };
-inline constexpr std::size_t verdict_count = to_underlying(Verdict::taken_over) + 1;
+inline constexpr std::size_t verdict_count = to_underlying(Verdict::presence_outdated) + 1;
 
 /// One witness's signed answer. The signature also covers the question and the roster's id.
 struct Attestation {

@@ -94,7 +94,7 @@ TEST_F(LifecycleTest, DeletionErasesTheData) {
   ASSERT_FALSE(ann.run_command({.kind = update_profile, .display_name = "Ann Secret"}).error);
   ASSERT_TRUE(change_list(ann, add_contact, "bob"));
   ASSERT_TRUE(change_list(ann, block_user, "eve"));
-  ann.get_session().store_presence(network.now, Presence::busy);
+  ann.get_session().store_presence(network.now, Presence::busy, {});
   ASSERT_TRUE(does_store_contain("Ann Secret"));
   ASSERT_TRUE(admin.run_operation(&Operation::mutable_delete_account, "ann"));
 

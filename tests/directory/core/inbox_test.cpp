@@ -77,7 +77,7 @@ TEST_F(InboxServiceTest, CallerWhoHasFilledTheListLosesItsEntriesFirst) {
 TEST_F(InboxServiceTest, ReplyIsTheSameForABlockingAnInvisibleAnOfflineAndAnUnknownCallee) {
   WireSession& eve = add_session("eve");
   ASSERT_TRUE(change_list(add_signed_in_device("ann"), CommandKind::block_user, "eve"));
-  add_signed_in_device("bob").get_session().store_presence(network.now, Presence::invisible);
+  add_signed_in_device("bob").get_session().store_presence(network.now, Presence::invisible, {});
   cluster.import_account({.name = "zoe"}, password);
   network.run_for(1s);
   for (const char* callee : {"ann", "bob", "zoe", "nobody"}) {

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "command_world.hpp"
+#include "protocol/directory/datagram_type.hpp"
 
 namespace cedarline::test {
 namespace {
@@ -29,6 +30,17 @@ class WitnessedRestartTest : public testing::Test, public CommandWorld {
     for (std::uint32_t index = 0; index < cluster.replicas.size(); ++index) {
       cluster.kill_replica(index);
     }
+  }
+
+  void replace_witnesses() {
+    for (std::size_t index = 0; index < 24; ++index) {
+      const std::string name = "successor" + std::to_string(index);
+      cluster.import_account({.name = name}, password);
+      add_user(name, SupernodeMode::always);
+      peers[index].kill_process();
+      network.run_for(index % 6 == 5 ? 1min : 0s);
+    }
+    network.run_for(1min);
   }
 
   Presence get_shown_presence() const {
@@ -128,14 +140,7 @@ TEST_F(RolledBackBlockTest, BlockedCallerDoesNotRingIfTheDirectoryFailsRightAfte
 
 TEST_F(RolledBackBlockTest, BlockedCallerDoesNotRingThroughWitnessesThatJoinedLater) {
   block_and_roll_back();
-  for (std::size_t index = 0; index < 24; ++index) {
-    const std::string name = "successor" + std::to_string(index);
-    cluster.import_account({.name = name}, password);
-    add_user(name, SupernodeMode::always);
-    peers[index].kill_process();
-    network.run_for(index % 6 == 5 ? 1min : 0s);
-  }
-  network.run_for(1min);
+  replace_witnesses();
   expect_no_ring_without_the_directory();
 }
 
@@ -164,8 +169,7 @@ TEST_F(RolledBackBlockTest, BlockedCallerDoesNotRingWhileAListChangeWaitsForTheR
   EXPECT_EQ(ann->count_events(EventKind::ringing), 0);
 }
 
-// journal/results/outside-test-rings.md
-TEST_F(RolledBackBlockTest, ExpectedFailureUnsentBlockHidesNoEarlierOne) {
+TEST_F(RolledBackBlockTest, UnsentBlockHidesNoEarlierOne) {
   block_and_roll_back();
   expect_no_ring_without_the_directory();
   ann->submit_command({block_user, "carl"});
@@ -175,20 +179,166 @@ TEST_F(RolledBackBlockTest, ExpectedFailureUnsentBlockHidesNoEarlierOne) {
   EXPECT_NE(get_outcome(bob->run_command({call, "ann"})), ok);
 }
 
-// journal/results/outside-test-rings.md
-TEST_F(WitnessedRestartTest, ExpectedFailureRolledBackDeviceStaysInvisible) {
-  ann->start_process();
-  network.run_for(30s);
-  const auto snapshot = ann->records;
-  ASSERT_EQ(get_outcome(ann->run_command({.kind = set_presence, .presence = Presence::invisible})),
-            ok);
-  network.run_for(presence_lag_max);
-  ann->kill_process();
+TEST_F(WitnessedRestartTest, BlockThatWaitsForTheResumeIsSentAfterIt) {
   kill_replicas();
-  ann->records = snapshot;
   ann->start_process();
-  network.run_for(20s);
-  EXPECT_EQ(get_shown_presence(), Presence::offline);
+  ASSERT_TRUE(wait_until_signed_in(*ann));
+  ASSERT_EQ(get_outcome(ann->run_command({block_user, "carl"})), ErrorCode::unavailable);
+  cluster.restart_replicas();
+  network.run_for(5s);
+  EXPECT_EQ(get_outcome(ann->run_command({block_user, "dora"})), ok);
+  EXPECT_EQ(ann->run_command({list_contacts}).blocked_users, std::vector<std::string>{"dora"});
+}
+
+/// ann's state directory returns to a snapshot from the process that makes a later change.
+class RolledBackChoiceTest : public WitnessedRestartTest {
+ protected:
+  RolledBackChoiceTest() {
+    ann->start_process();
+    network.run_for(30s);
+  }
+
+  void choose_presence(Presence presence) {
+    ASSERT_EQ(get_outcome(ann->run_command({.kind = set_presence, .presence = presence})), ok);
+    network.run_for(15s);
+  }
+
+  void stop_ann() {
+    ann->kill_process();
+    network.run_for(presence_lag_max);
+    bob->events.clear();
+  }
+
+  void expect_hidden_after_rollback() {
+    ann->records = snapshot;
+    ann->start_process();
+    ASSERT_TRUE(wait_until_signed_in(*ann));
+    network.run_for(20s);
+    EXPECT_EQ(bob->count_events(EventKind::presence_changed), 0);
+  }
+
+  /// Leaves the directory its validations, as a storm does.
+  void drop_resumes() {
+    network.filter = [](const Packet& packet) {
+      return !directory::has_type(packet.datagram, directory::DatagramType::resume_request);
+    };
+  }
+
+  std::map<overlay::StateKey, Bytes> snapshot;
+};
+
+TEST_F(RolledBackChoiceTest, DeviceStaysInvisibleUntilItsUserChoosesAgain) {
+  WholePeer& carl = add_user("carl");
+  snapshot = ann->records;
+  choose_presence(Presence::invisible);
+  stop_ann();
+  kill_replicas();
+  expect_hidden_after_rollback();
+  EXPECT_EQ(ann->get_status().presence, Presence::invisible);
+  EXPECT_EQ(get_outcome(carl.run_command({call, "ann"})), ErrorCode::unreachable);
+  EXPECT_EQ(get_outcome(bob->run_command({call, "ann"})), ok);
+
+  choose_presence(Presence::away);
+  restart_peer(*ann);
+  network.run_for(presence_lag_max);
+  EXPECT_EQ(get_shown_presence(), Presence::away);
+}
+
+TEST_F(RolledBackChoiceTest, SnapshotFromBetweenTwoInvisibleChoicesIsOutdated) {
+  choose_presence(Presence::invisible);
+  choose_presence(Presence::away);
+  snapshot = ann->records;
+  choose_presence(Presence::invisible);
+  stop_ann();
+  kill_replicas();
+  expect_hidden_after_rollback();
+}
+
+TEST_F(RolledBackChoiceTest, ChoiceThatWasMadeWithoutTheDirectoryHolds) {
+  snapshot = ann->records;
+  kill_replicas();
+  choose_presence(Presence::invisible);
+  stop_ann();
+  expect_hidden_after_rollback();
+}
+
+TEST_F(RolledBackChoiceTest, WitnessesThatJoinedLaterKnowOfTheChoice) {
+  snapshot = ann->records;
+  choose_presence(Presence::invisible);
+  stop_ann();
+  replace_witnesses();
+  kill_replicas();
+  expect_hidden_after_rollback();
+}
+
+TEST_F(RolledBackChoiceTest, GrantOverridesAnEarlierChoiceOfTheSameProcess) {
+  choose_presence(Presence::away);
+  snapshot = ann->records;
+  choose_presence(Presence::invisible);
+  stop_ann();
+  expect_hidden_after_rollback();
+}
+
+TEST_F(RolledBackChoiceTest, ValidationKeepsTheDeviceInvisible) {
+  snapshot = ann->records;
+  choose_presence(Presence::invisible);
+  stop_ann();
+  drop_resumes();
+  expect_hidden_after_rollback();
+}
+
+TEST_F(RolledBackChoiceTest, ValidationHidesThePresenceFromABlockedContact) {
+  snapshot = ann->records;
+  ASSERT_EQ(get_outcome(ann->run_command({block_user, "bob"})), ok);
+  stop_ann();
+  drop_resumes();
+  expect_hidden_after_rollback();
+}
+
+TEST_F(RolledBackChoiceTest, RemovedContactSeesNoPresence) {
+  snapshot = ann->records;
+  ASSERT_EQ(get_outcome(ann->run_command({remove_contact, "bob"})), ok);
+  stop_ann();
+  kill_replicas();
+  expect_hidden_after_rollback();
+}
+
+TEST_F(RolledBackChoiceTest, RemovedContactDoesNotRingAnInvisibleUser) {
+  choose_presence(Presence::invisible);
+  snapshot = ann->records;
+  ASSERT_EQ(get_outcome(ann->run_command({remove_contact, "bob"})), ok);
+  stop_ann();
+  kill_replicas();
+  expect_hidden_after_rollback();
+  EXPECT_NE(get_outcome(bob->run_command({call, "ann"})), ok);
+  EXPECT_EQ(ann->count_events(EventKind::ringing), 0);
+}
+
+TEST_F(RolledBackChoiceTest, VisibleChoiceThatTheDirectoryHasMissedOutlastsRestarts) {
+  choose_presence(Presence::invisible);
+  kill_replicas();
+  restart_peer(*ann);
+  ASSERT_TRUE(wait_until_signed_in(*ann));
+  choose_presence(Presence::away);
+  restart_peer(*ann);
+  ASSERT_TRUE(wait_until_signed_in(*ann));
+  EXPECT_EQ(ann->get_status().presence, Presence::away);
+  ann->kill_process();
+  cluster.restart_replicas();
+  network.run_for(10s);
+  ann->start_process();
+  network.run_for(presence_lag_max);
+  EXPECT_EQ(get_shown_presence(), Presence::away);
+}
+
+// journal/decisions/rolled-back-privacy.md
+TEST_F(RolledBackChoiceTest, ExpectedFailureWitnessesThatJoinedLaterKnowOfARemoval) {
+  snapshot = ann->records;
+  ASSERT_EQ(get_outcome(ann->run_command({remove_contact, "bob"})), ok);
+  stop_ann();
+  replace_witnesses();
+  kill_replicas();
+  expect_hidden_after_rollback();
 }
 
 TEST_F(WitnessedRestartTest, DeviceWithABlockRingsForOtherCallers) {

@@ -21,7 +21,7 @@ class TicketConfirmerTest : public testing::Test,
     device_.changes.clear();
     device_.restart_process();
     confirmer_.emplace(cluster.random, device_.get_session(),
-                       static_cast<overlay::WitnessService&>(*this), [] { return 1; });
+                       static_cast<overlay::WitnessService&>(*this), privacy_);
     confirmer_->handle_notice_route_changed(network.now,
                                             {overlay::NoticeRoute::State::directory_silent});
     run_for(50ms);
@@ -62,6 +62,15 @@ class TicketConfirmerTest : public testing::Test,
     callback_ = std::move(callback);
   }
 
+  struct CurrentPrivacyState final : overlay::PrivacyState {
+    std::uint32_t get_list_version() const override { return 1; }
+    directory::InvisibilityVersion get_invisibility_version() const override { return {}; }
+    void handle_lost_invisibility(TimePoint /*now*/) override {
+      ADD_FAILURE() << "nothing was rolled back";
+    }
+  };
+
+  CurrentPrivacyState privacy_;
   std::optional<peer::TicketConfirmer> confirmer_;
   overlay::Callback<> callback_;
 };
