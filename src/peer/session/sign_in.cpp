@@ -563,7 +563,7 @@ std::optional<ErrorCode> SignIn::accept_grant(TimePoint now, const DirectoryAnsw
   }
   const Grant grant{*parsed, now - answer.round_trip,
                     progress_->challenge ? progress_->challenge->generation() + 1 : 0};
-  if (grant.device && has_lists_ && !has_lists_(grant)) {
+  if (grant.device && has_lists_ && !progress_->has_list_timeout && !has_lists_(grant)) {
     read_lists(now, grant);
   } else if (grant.device) {
     store_provisional_record(now, grant);
@@ -597,6 +597,7 @@ void SignIn::read_lists(TimePoint now, const Grant& grant) {
           grant.lists = *lists;
           store_provisional_record(now, grant);
         } else {
+          progress_->has_list_timeout = true;
           fail_attempt(now, {ErrorCode::unavailable,
                              now < grant_time + list_silence_min ? Duration(1ms) : Duration{}});
         }

@@ -134,6 +134,8 @@ class SignIn {
     bool is_challenge_void = false;
     bool is_attempt_open = false;
     bool is_stalled = false;
+    /// The lists may need more than an attempt, so the next grant does not wait for them.
+    bool has_list_timeout = false;
     /// The open attempt waits for the disk or for the lists, which have the attempt's deadline.
     bool is_committing = false;
     /// The open attempt's deadline, or the start of the next attempt.

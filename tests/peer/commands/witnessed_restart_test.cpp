@@ -430,6 +430,21 @@ TEST_F(SignInBeforeOutageTest, SignInWhoseListsDoNotArriveIsRefusedAndRetried) {
   expect_mutual_presence(device);
 }
 
+TEST_F(SignInBeforeOutageTest, ListsThatTakeLongerThanAnAttemptDelayOnlyTheFirst) {
+  import_contacts(2000);
+  WholePeer& device = add_peer();
+  network.filter = [&](Packet& packet) {
+    if (packet.destination.address == device.host.address && cluster.is_replica(packet.source)) {
+      packet.extra_delay = 1300ms;
+    }
+    return true;
+  };
+  device.submit_command(make_sign_in(user));
+  ASSERT_TRUE(wait_until_signed_in(device, 15s));
+  network.run_for(presence_lag_max);
+  expect_mutual_presence(device);
+}
+
 TEST_F(SignInBeforeOutageTest, BlockedContactNeitherRingsNorSeesPresence) {
   import_contacts(1);
   block_caller();
