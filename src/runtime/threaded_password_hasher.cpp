@@ -1,5 +1,6 @@
 #include "runtime/threaded_password_hasher.hpp"
 
+#include <map>
 #include <mutex>
 #include <utility>
 #include <vector>
@@ -7,13 +8,59 @@
 #include <fmt/format.h>
 #include <sodium.h>
 #include <asio/post.hpp>
+#include <asio/steady_timer.hpp>
 #include <asio/thread_pool.hpp>
 
+#include "base/constants.hpp"
 #include "base/retry_after.hpp"
+#include "wire/codec.hpp"
 
 namespace cedarline::runtime {
+namespace {
+
+/// A command may need two hashes, so one that takes this long may have made it time out.
+constexpr Duration late_hash_delay = command_timeout / 2;
+/// After the last late hash. The digest of its input would make guessing the password cheap.
+constexpr Duration late_hash_lifetime = 1min;
+constexpr std::size_t late_hashes_max = 16;
+
+crypto::Digest compute_input_digest(const crypto::Suite& suite, std::string_view password,
+                                    const crypto::Salt& salt, const crypto::PasswordCost& cost) {
+  return suite.derive_key(suite.compute_hash(as_byte_view(password)), "late hash",
+                          wire::Writer().write(salt, cost.pass_count, cost.memory_kib).get_view());
+}
+
+}  // namespace
 
 struct ThreadedPasswordHasher::Worker {
+  /// Abandons the queued hashes and waits for the running one.
+  ~Worker() {
+    pool.stop();
+    pool.join();
+  }
+
+  /// Keeps a late hash for the command's retry, which would otherwise be as late.
+  crypto::Key compute_hash(const crypto::Suite& suite, std::string_view password,
+                           const crypto::Salt& salt, const crypto::PasswordCost& cost,
+                           TimePoint request_time) {
+    const crypto::Digest digest = compute_input_digest(suite, password, salt, cost);
+    if (const auto match = late_hashes.find(digest); match != late_hashes.end()) {
+      return match->second;
+    }
+    const crypto::Key hash = suite.hash_password(password, salt, cost);
+    if (read_boot_clock() - request_time >= late_hash_delay &&
+        late_hashes.size() < late_hashes_max) {
+      late_hashes.emplace(digest, hash);
+      expiry_timer.expires_after(late_hash_lifetime);
+      expiry_timer.async_wait([this](std::error_code error) {
+        if (!error) {
+          late_hashes.clear();
+        }
+      });
+    }
+    return hash;
+  }
+
   /// The newest job runs first: behind a burst, the commands of the oldest have timed out.
   void add_job(std::function<void()> job) {
     const std::scoped_lock lock(mutex);
@@ -30,8 +77,10 @@ struct ThreadedPasswordHasher::Worker {
 
   std::mutex mutex;
   std::vector<std::function<void()>> jobs;
-  /// Its destructor abandons the queued hashes and waits for the running one.
+  /// Only the pool's thread uses this and the timer.
+  std::map<crypto::Digest, crypto::Key> late_hashes;
   asio::thread_pool pool{1};
+  asio::steady_timer expiry_timer{pool};
 };
 
 ThreadedPasswordHasher::ThreadedPasswordHasher(EventLoop& loop, const crypto::Suite& suite,
@@ -67,9 +116,10 @@ void ThreadedPasswordHasher::hash_password(std::string password, const crypto::S
     refuse_hash();
     return;
   }
-  worker_->add_job([=, this, password = std::move(password)]() mutable {
+  worker_->add_job([=, this, worker = worker_.get(), password = std::move(password),
+                    request_time = read_boot_clock()]() mutable {
     try {
-      deliver_hash(suite_.hash_password(password, salt, cost));
+      deliver_hash(worker->compute_hash(suite_, password, salt, cost, request_time));
     } catch (const std::bad_alloc&) {
       refuse_hash();
     }

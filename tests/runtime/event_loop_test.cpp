@@ -1,10 +1,12 @@
 #include "runtime/event_loop.hpp"
 
+#include <atomic>
 #include <csignal>
 #include <thread>
 
 #include <gmock/gmock.h>
 
+#include "base/constants.hpp"
 #include "runtime/node_driver.hpp"
 #include "runtime/threaded_password_hasher.hpp"
 
@@ -100,6 +102,65 @@ TEST(ThreadedPasswordHasher, DeliversOnTheLoopUnlessDestroyed) {
   hasher.hash_password("secret", {}, cost, record_hash);
   loop.run();
   EXPECT_THAT(hashes, ::testing::ElementsAre(suite.hash_password("secret", {}, cost)));
+}
+
+/// Its first password hash takes as long as a command may.
+class SlowSuite final : public crypto::Suite {
+ public:
+  MOCK_METHOD(crypto::ExchangeKeyPair, derive_exchange_keys, (const crypto::Key&),
+              (const, override));
+  MOCK_METHOD(std::optional<crypto::Key>, compute_shared_secret,
+              (const crypto::ExchangeKeyPair&, const crypto::PublicKey&), (const, override));
+  MOCK_METHOD(crypto::SigningKeyPair, derive_signing_keys, (const crypto::Key&), (const, override));
+  MOCK_METHOD(crypto::Signature, sign_message, (const crypto::SigningKeyPair&, ByteView),
+              (const, override));
+  MOCK_METHOD(bool, verify_signature,
+              (const crypto::PublicKey&, ByteView, const crypto::Signature&), (const, override));
+  MOCK_METHOD(void, encrypt_message,
+              (const crypto::Key&, std::uint64_t, ByteView, ByteView, MutableByteView),
+              (const, override));
+  MOCK_METHOD(bool, decrypt_message,
+              (const crypto::Key&, std::uint64_t, ByteView, ByteView, MutableByteView),
+              (const, override));
+
+  crypto::Digest compute_hash(ByteView message) const override {
+    return crypto::get_sodium_suite().compute_hash(message);
+  }
+  crypto::Key derive_key(const crypto::Key& key, std::string_view label,
+                         ByteView context) const override {
+    return crypto::get_sodium_suite().derive_key(key, label, context);
+  }
+  crypto::Key hash_password(std::string_view password, const crypto::Salt& salt,
+                            const crypto::PasswordCost& cost) const override {
+    if (hash_count++ == 0) {
+      std::this_thread::sleep_for(command_timeout);
+    }
+    return crypto::get_sodium_suite().hash_password(password, salt, cost);
+  }
+
+  mutable std::atomic<int> hash_count = 0;
+};
+
+TEST(ThreadedPasswordHasher, RetryReusesALateHashOfTheSameInput) {
+  const SlowSuite suite;
+  EventLoop loop;
+  ThreadedPasswordHasher hasher(loop, suite, [&] { loop.stop(); });
+  const auto check_hash = [&](const std::string& password, const crypto::Salt& salt,
+                              const crypto::PasswordCost& cost, int expected_hash_count) {
+    std::optional<crypto::Key> hash;
+    hasher.hash_password(password, salt, cost, [&](TimePoint, const Result<crypto::Key>& result) {
+      hash = result.value();
+    });
+    loop.run();
+    EXPECT_EQ(hash, crypto::get_sodium_suite().hash_password(password, salt, cost));
+    EXPECT_EQ(suite.hash_count, expected_hash_count);
+  };
+  check_hash("secret", {}, {1, 8}, 1);
+  check_hash("secret", {}, {1, 8}, 1);
+  check_hash("other", {}, {1, 8}, 2);
+  check_hash("secret", {1}, {1, 8}, 3);
+  check_hash("secret", {}, {2, 8}, 4);
+  check_hash("secret", {}, {1, 16}, 5);
 }
 
 }  // namespace
