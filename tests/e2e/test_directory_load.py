@@ -29,16 +29,19 @@ def create_cluster(tmp_path: Path) -> Iterator[Cluster]:
 
 
 class Generator:
-    def __init__(self, cluster: Cluster, *arguments: str, seconds: int = 2) -> None:
+    def __init__(self, cluster: Cluster, *arguments: str, seconds: int = 2,
+                 user_count: int = 2000) -> None:
         self.process = cluster.enter_context(subprocess.Popen(
             [CEDARLINE, "load", f"--network={cluster.directory / 'network.toml'}", ACCOUNTS_OPTION,
-             "--users=2000", "--sign-ins=400", "--password-share=0.2", "--writes=100",
+             f"--users={user_count}", "--sign-ins=400", "--password-share=0.2", "--writes=100",
              "--permits=20", "--list-reads=20", f"--seconds={seconds}", "--wait-for-start",
              *arguments],
             stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True))
         cluster.callback(self.process.kill)
         assert self.process.stdout
-        assert json.loads(self.process.stdout.readline())["password_sign_in"]["succeeded"] == 2000
+        enrolment = next(event for event in map(json.loads, self.process.stdout)
+                         if event["event"] == "enrolled")
+        assert enrolment["password_sign_in"]["succeeded"] == 2000
 
     def start_load(self) -> None:
         print(file=self.process.stdin, flush=True)
@@ -107,6 +110,22 @@ def test_lost_sign_ins_are_wrong_answers(cluster: Cluster) -> None:
     start_replicas(cluster.replicas)
     assert generator.read_events()["measured"]["resume"]["wrong"] > 0
     assert generator.process.returncode == 1
+
+
+def test_emulated_supernodes_answer_notices_and_directives(cluster: Cluster) -> None:
+    start_replicas(cluster.replicas)
+    generator = Generator(cluster, "--supernodes=80", "--candidates=20",
+                          f"--supernode-ip={cluster.subnet}.10", seconds=120, user_count=2100)
+    generator.start_load()
+    assert generator.process.stdout
+    missing_counts = {"takeover_notices", "witness_directives"}
+    replica = cluster.replicas[0]
+    for event in map(json.loads, generator.process.stdout):
+        assert event.get("role_report", {}).get("wrong", 0) == 0
+        missing_counts -= {name for name in missing_counts if event.get(name, 0) > 0}
+        if not missing_counts and replica.get_metric("supernodes") == 80:
+            return
+    pytest.fail(f"the load ended without 80 supernodes, or with none of {missing_counts}")
 
 
 def test_more_users_than_accounts_is_refused(cluster: Cluster) -> None:
