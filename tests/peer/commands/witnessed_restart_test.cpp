@@ -217,10 +217,14 @@ class RolledBackChoiceTest : public WitnessedRestartTest {
     EXPECT_EQ(bob->count_events(EventKind::presence_changed), 0);
   }
 
-  /// Leaves the directory its validations, as a storm does.
+  /// Leaves the directory its validations, as a storm does. bob cannot read his access either, and
+  /// so asks ann for her key.
   void drop_resumes() {
-    network.filter = [](const Packet& packet) {
-      return !directory::has_type(packet.datagram, directory::DatagramType::resume_request);
+    network.filter = [this](const Packet& packet) {
+      return !(packet.source == bob->host.address &&
+               cluster.is_replica(packet.destination.address)) &&
+             !directory::has_type(packet.datagram, directory::DatagramType::resume_request) &&
+             wire::parse_header(packet.datagram)->family != wire::Family::tunnel;
     };
   }
 
@@ -287,9 +291,9 @@ TEST_F(RolledBackChoiceTest, ValidationKeepsTheDeviceInvisible) {
   expect_hidden_after_rollback();
 }
 
-TEST_F(RolledBackChoiceTest, ValidationHidesThePresenceFromABlockedContact) {
+TEST_F(RolledBackChoiceTest, ValidationHidesThePresenceFromARemovedContact) {
   snapshot = ann->records;
-  ASSERT_EQ(get_outcome(ann->run_command({block_user, "bob"})), ok);
+  ASSERT_EQ(get_outcome(ann->run_command({remove_contact, "bob"})), ok);
   stop_ann();
   drop_resumes();
   expect_hidden_after_rollback();
