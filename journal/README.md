@@ -26,6 +26,7 @@ code of its time, and names commits. All testers and reviewers in it are models.
 - [answer-permits](decisions/answer-permits.md): `answer` needs a fresh permit, or the caller's clock.
 - [witness-model](decisions/witness-model.md): The witnesses' rules, as spin checked and corrected them.
 - [witness-protocol](decisions/witness-protocol.md): How those rules became messages and files.
+- [rolled-back-privacy](decisions/rolled-back-privacy.md): How a rolled-back device stays invisible, and keeps removed contacts out.
 - [rosters](decisions/rosters.md): How the directory keeps rosters, and what takeovers pay.
 - [roster-records](decisions/roster-records.md): What a restored directory knows of earlier rosters.
 - [calls-without-directory](decisions/calls-without-directory.md): How supernodes and callees are found while the directory is away.

@@ -43,7 +43,7 @@ attempt. The [collapse](decisions/queue-collapse.md) is narrowed, not removed.
 
 Simulated, one seed each unless an entry above says otherwise.
 
-- `real-morning` misses its time to callable (3.03 to 3.23 s, against 3) and its directory amplification (2.0 to 2.15, against 1.5).
+- `real-morning` met its time to callable and its directory amplification in [one run](decisions/start-cost.md#hint-updates), and missed `audio_gap_p99` with 3.0 s. Not traced.
 - `pool-loss` with seed 101 misses `audio_gap_p99` with 2.05 s. Not traced.
 - `sharp-storm`, `redial-morning`, `cascade` and `cold-start` (10,000 clients) and `flaky-pool` (5,000) met their targets for failed calls. `retry-flood` kept its amplification at a fifth of its size.
 - **Not run on this code:** any storm on real processes but the tests' small ones; the reproduction scripts of earlier finds, which last ran at 5f20a9b (135 of 140 held; [the other five are replaced](decisions/signed-history.md)); `tools/check_installation.sh`.
@@ -54,13 +54,13 @@ Simulated, one seed each unless an entry above says otherwise.
 |---|---|---|---|
 | Directory, 3 to 6 replicas, stores, histories | 31 | No lost write in 55 runs with 34,000 writes | Real power loss, EIO, witnesses during `restore` |
 | Witnesses | 33 | No stale ring. [Five finds](bugs/outage-finds.md), since fixed or narrowed | Delay, loss, lease expiry, splits |
-| Accounts, invisible users | 28 | Eight finds fixed, two of them leaks. [One open](bugs/revocation-leftovers.md) | Partitions, `restore`, the library, size limits |
+| Accounts, invisible users | 28 | Nine finds fixed, [three of them leaks](bugs/revocation-leftovers.md) | Partitions, `restore`, the library, size limits |
 | Sessions | 26 | Three finds fixed, two narrowed; all concern password changes or copied state | Power loss, partitions, a program written for 0.2 |
 
 The entries `outside-test-*.md` have the later ones. No tester has tried the erasure of witnesses, the removal of a hung leader, the supervisor's TLS server, the repair of a replica's files, the store's migration, slow disks, paced sign-ins,
 cold standbys, refusals before the handshake, a supernode's shedding of invites, PCM frames, echo cancellation, or the testers' own fixes.
 
-The audit failed with seed 101 at four replicas: under delays of up to 6 s, an older login displaced a newer one. The audit allows 1 s, which is stricter than the promise's measured round trips. The dating was improved, and the seed not run again.
+The audit once failed with seed 101 at four replicas, on a rule that is [stricter than the promise](decisions/login-order.md#is-the-promise-broken). That seed has since passed.
 
 Challenges are dropped while a replica lacks an exact log clock. That wait was only shortened.
 
@@ -69,7 +69,7 @@ Challenges are dropped while a replica lacks an exact log clock. That wait was o
 - [Lost witnesses block password sign-ins](bugs/lost-witnesses-block-sign-ins.md) for up to a lease. Version 0.2 kept `storm_recovery` there.
 - A callee that is paused with its clock rings for the rest of its permit: 3 s instead of 2, or 15 s from witnesses. If the caller's machine is paused with it, [it can also answer](decisions/answer-permits.md).
 - A resume no longer excludes a clone of a whole machine at once, and after a storm the witnesses may hear of it only 42 minutes later. After a password change during a call, a modified copy can dial until that call ends.
-- A device whose state directory is rolled back during an outage [can ring for callers whom it should refuse](results/outside-test-rings.md).
+- A device whose state directory is rolled back during an outage [can still forget a change](decisions/rolled-back-privacy.md#what-remains) of which its witnesses have not heard. No tester has tried that fix.
 - A party that forges its source can aim 25 audio packets at a third party, not only probes.
 - A dial that is cancelled at once can ring for one round trip.
 
@@ -77,7 +77,7 @@ Challenges are dropped while a replica lacks an exact log clock. That wait was o
 
 - A takeover waits up to 15.9 s if witnesses have signed for that user, and 3.1 s during a ring. In `flash-storm`, 39 to 56% of them wait over 5 s.
 - A `--relay-only` caller fails above round trips of about 740 ms. A link handshake verifies two signatures.
-- Directory amplification is about 2 in `real-morning`, 3 where every client is distant, and was 5.6 through an outage with 300,000 clients.
+- Directory amplification is 1.45 in `real-morning`. Before [that change](decisions/start-cost.md#hint-updates) it was 3 where every client is distant, and 5.6 through an outage with 300,000 clients.
 - A supernode's control traffic in `total-pool-loss` is 380 to 418 kbit/s instead of 282 to 300. Not traced.
 - With supernodes that die at six times a storm's rate, 18 of 17,800 calls have late audio instead of 4. Not traced.
 - Not measured again: with every uplink at 256 kbit/s, presence violations rose from 2,700 to 7,000. `thin-pool-presence` with seed 2 failed 1.08% of calls instead of none.

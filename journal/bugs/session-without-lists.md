@@ -34,6 +34,9 @@ Only the last was built. A device that holds the granted version reads nothing.
 
 **Tests.** `AwaitedListsTest` and `SignInWhoseListsDoNotArriveIsRefusedAndRetried` failed without the read.
 
+My first version repeated the read in every attempt. With commits of 1.3 s, long lists never arrived within one, and 11.5% of the calls failed in `slow-replica-links` with seed 303. Only the first attempt waits now, which gives 0.65%:
+`ListsThatTakeLongerThanAnAttemptDelayOnlyTheFirst`.
+
 Two tests had passed by their random stream, and were changed. `BlockedContactSeesNoPresence` expected `offline` after 25 s, although the earlier presence may stay for 30; it now also checks that a new presence is never shown.
 `KeyThatOneUserRequestedDoesNotReachTheNextUserOfTheDevice` missed a request that was sent over a link; it still fails without its rule.
 
@@ -42,4 +45,4 @@ Two tests had passed by their random stream, and were changed. `BlockedContactSe
 Longer lists, or over 256 entries through a tunnel, could not arrive within the sign-in's 5 s on a slow path. The sign-in does not wait for them, since its user could not call meanwhile:
 `ExpectedFailureDeviceWithoutItsLongListsSeesAndShowsPresence`.
 
-Two windows of milliseconds remain, without a test. The lists are written just after the session, so a kill between the two writes loses them. And a resume does not wait for lists that a crash has left outdated.
+Nor does an attempt that follows such a timeout. Two windows of milliseconds remain, without a test. The lists are written just after the session, so a kill between the two writes loses them. And a resume does not wait for lists that a crash has left outdated.

@@ -89,3 +89,11 @@ inferred that both had been late, and `OlderLoginLosesAlthoughItsFirstChallenges
 
 This narrows the case. A login with two late challenges that commits *first* still has a late date, and can get a newer one refused; so can a delay that outlasts ten challenges. No rule can exclude
 that without refusing slow links, since a late request looks like a late reply. The audit can therefore still fail on a correct run. That happened in none of the other runs.
+
+## Is the promise broken?
+
+Not by delays. A date is late by at most the transit of its request, so an older login wins only if the two are closer than the round trip that dated it. The promise allows exactly that, and no challenge counts after an attempt's 4.5 s.
+No design does better: a slow request and a slow reply look the same at both ends.
+
+`DelayedLoginTest` checks that bound on 200 seeds, with each packet delayed by up to 0.3, 0.75, 1.5 or 6 s. It passed without a change. The audit's seed 101 at four replicas, run once more on 10053c31, checked 1,394 grants without a violation;
+it runs in real time, so the same seed does not repeat the race. A separate fault, which needs no delay, was a first challenge whose wait for the log was left out of its error: `HeldChallengeTest`.

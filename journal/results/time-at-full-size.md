@@ -83,7 +83,7 @@ Of the 800 failures, at least 229 had an end that was not signed in. No write wa
 |---|---|
 | 869 late replies to `call` | Each came within a second of lag on its machine |
 | 2,185 late sign-in outcomes; 2 dropped calls; 2 replaced devices that learned of it after 5.2 and 5.3 s | Not attributed. The last four fall into the directory's return |
-| 23 of presence, by up to 338 s | **The product's.** In the 20 examples, a device had its session but not yet its lists when the directory failed. It then neither rang nor showed presence. [It now rings](../bugs/session-without-lists.md) |
+| 23 of presence, by up to 338 s | **The product's.** In the 20 examples, a device had its session but not yet its lists when the directory failed. It then neither rang nor showed presence. [Since fixed](../bugs/session-without-lists.md) |
 
 Clients that restarted in the outage also repeated their hint update every 15 to 25 s, so `directory_amplification` was 5.6.
 
