@@ -193,9 +193,13 @@ directory::proto::WitnessReport Witness::build_report(TimePoint now, const Roste
     const PermitLog::Entry* found = permit_log_.find_entry(UserId{user});
     const PermitLog::Entry entry = found != nullptr ? *found : PermitLog::Entry();
     directory::proto::FenceResult& result = *report.add_fences();
-    result.set_wait_ms(is_active ? compute_wait_ms(now, entry.fenced_signature_time,
-                                                   marks.is_inherited(UserId{user}))
-                                 : roster_wait_ms);
+    const auto compute_user_wait_ms = [&](TimePoint signature_time) {
+      return compute_wait_ms(now, signature_time, marks.is_inherited(UserId{user}));
+    };
+    // Another roster may still sign for the user, so either bound may be the earlier.
+    result.set_wait_ms(is_active
+                           ? compute_user_wait_ms(entry.fenced_signature_time)
+                           : std::min(compute_user_wait_ms(entry.signature_time), roster_wait_ms));
     for (const UserId party : entry.parties) {
       result.add_parties(to_underlying(party));
     }

@@ -323,6 +323,21 @@ TEST_F(WitnessTest, RetirementWaitsForTheLastPermitOfThatRoster) {
   EXPECT_EQ(ask_for_callee(ann, 1, successor), granted);
 }
 
+TEST_F(WitnessTest, FenceOfARetiredRosterWaitsOnlyForThePermitsOfItsUser) {
+  constexpr UserId carl{101};
+  join_roster();
+  ask_for_callee(ann, 1);
+  now += 1s;
+  send_retirement();
+  EXPECT_EQ(send_fence(carl, 2)->fences(0).wait_ms(), 0U);
+  EXPECT_EQ(send_fence(ann, 2)->fences(0).wait_ms(), witness_wait_ms - 1000);
+  EXPECT_EQ(send_fence(bob, 2)->fences(0).wait_ms(), witness_wait_ms - 1000);
+  start_process();
+  EXPECT_EQ(send_fence(carl, 2)->fences(0).wait_ms(), 0U);
+  EXPECT_EQ(send_fence(ann, 2)->fences(0).wait_ms(), witness_wait_ms);
+  EXPECT_EQ(ask_for_callee(carl, 1), std::nullopt);
+}
+
 TEST_F(WitnessTest, ReplayRevivesNoRetiredRoster) {
   join_roster();
   send_retirement();
