@@ -165,6 +165,16 @@ void RelayReserver::handle_serving_supernode(TimePoint now, const Address& super
   reserve_relay(now, supernode);
 }
 
+// After a mass failure the requests to cached supernodes would first have to time out.
+void RelayReserver::reserve_at_new_attachment(TimePoint now) {
+  const auto previous = std::exchange(attachments_, context_.attachments.get_attachments());
+  for (const Address& address : *attachments_) {
+    if (previous && !absl::c_linear_search(*previous, address)) {
+      handle_serving_supernode(now, address);
+    }
+  }
+}
+
 void RelayReserver::handle_result(PathId id, TimePoint now, std::optional<ByteView> response) {
   Path* path = paths_.find_path(id);
   if (path == nullptr) {
@@ -359,6 +369,7 @@ void RelayReserver::update_reservations(Schedule& schedule, const Demand& demand
   }
   isolation_time_ = demand.is_isolated ? std::min(isolation_time_, schedule.now) : no_deadline;
   update_spares(schedule, demand);
+  reserve_at_new_attachment(schedule.now);
   const PathList own_paths = list_own_paths(false);
   PathList working_paths;
   std::size_t granted_count = 0;

@@ -58,6 +58,7 @@ class RelayReserver {
   void erase_spares();
   bool is_isolated() const { return isolation_time_ != no_deadline; }
   void release_draining_relays(TimePoint now);
+  void reserve_at_new_attachment(TimePoint now);
   void update_spares(Schedule& schedule, const Demand& demand);
   /// Names attachments alone, and so opens no link, unless `opens_links`.
   void choose_spares(TimePoint now, const Demand& demand, bool opens_links);
@@ -100,6 +101,8 @@ class RelayReserver {
   /// A ringing callee has named its other attachments as spares.
   bool has_ring_spares_ = false;
   std::vector<Address> tried_supernodes_;
+  /// Those of the previous update.
+  std::optional<overlay::AddressList> attachments_;
   /// Named by the last refusal.
   Address alternative_;
   /// The client's cold standby when the spares were chosen.
