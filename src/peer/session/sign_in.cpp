@@ -313,7 +313,14 @@ void SignIn::start_connectivity_probe(TimePoint now) {
 // The probes' phases spread the devices of a healed site over a second, and admission does the
 // rest.
 void SignIn::handle_reconnection(TimePoint now) {
-  progress_->reconnection_expiry = now + reconnection_grace;
+  const bool is_first =
+      std::exchange(progress_->reconnection_expiry, now + reconnection_grace) <= now;
+  // The rest of the attempt may be too short for two commits and a fence, and its deadline would
+  // discard an answer in transit.
+  if (is_first && !progress_->is_resume() && !progress_->command && progress_->request != 0) {
+    client_.cancel_request(std::exchange(progress_->request, 0));
+    fail_attempt(now, {ErrorCode::unavailable});
+  }
   start_handshakes(now);
   if (!progress_->is_resume()) {
     find_nearest_replica(now);
