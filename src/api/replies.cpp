@@ -111,15 +111,22 @@ std::string format_status(const Reply& reply) {
       status.malformed_datagram_count, status.unauthenticated_datagram_count);
 }
 
+// An object that grows copies its members, and an initializer list allocates an array for each.
 Json describe_contacts(const Reply& reply) {
-  Json contacts = Json::array();
+  const auto create_object = [] {
+    Json object = Json::object();
+    object.get_ref<Json::object_t&>().reserve(4);
+    return object;
+  };
+  Json fields = create_object();
+  Json& contacts = fields["contacts"] = Json::array();
   for (const Contact& contact : reply.contacts) {
-    contacts.push_back({{"user", contact.user},
-                        {"presence", to_string(contact.presence)},
-                        {"display_name", contact.display_name},
-                        {"state", to_string(contact.state)}});
+    Json& entry = contacts.emplace_back(create_object());
+    entry["user"] = contact.user;
+    entry["presence"] = to_string(contact.presence);
+    entry["display_name"] = contact.display_name;
+    entry["state"] = to_string(contact.state);
   }
-  Json fields{{"contacts", std::move(contacts)}};
   if (reply.is_cached) {
     fields["cached"] = true;
   } else {

@@ -143,13 +143,22 @@ Result<Command> parse_line(std::string_view line, IdRule id_rule, bool has_id,
   });
 }
 
-std::string format_line(OutputJson line, const OutputJson& fields) {
-  line.update(fields);
-  return line.dump(-1, ' ', /*ensure_ascii=*/true, OutputJson::error_handler_t::replace);
+/// `head` has the line's first members. Merging them with `fields` would copy a list of contacts.
+std::string format_line(std::string_view head, const OutputJson& fields) {
+  std::string line = fields.empty() ? "{}"
+                                    : fields.dump(-1, ' ', /*ensure_ascii=*/true,
+                                                  OutputJson::error_handler_t::replace);
+  line.insert(1, fmt::format("{}{}", head, fields.empty() ? "" : ","));
+  return line;
 }
 
 std::string format_reply_line(const std::string& id, bool is_ok, const OutputJson& fields) {
-  return fmt::format("{{\"id\":{},{}", id, format_line({{"ok", is_ok}}, fields).substr(1));
+  return format_line(fmt::format(R"("id":{},"ok":{})", id, is_ok), fields);
+}
+
+std::string format_event_line(std::string_view name, std::chrono::nanoseconds time,
+                              const OutputJson& fields) {
+  return format_line(fmt::format(R"("event":"{}","time_ns":{})", name, time.count()), fields);
 }
 
 }  // namespace
@@ -196,12 +205,12 @@ std::string format_json_reply(const std::string& id, CommandKind kind, const Rep
 }
 
 std::string format_json_event(const Event& event) {
-  return format_line({{"event", to_string(event.kind)}, {"time_ns", event.time.count()}},
-                     api::get_description(event.kind).describe_event(event));
+  return format_event_line(to_string(event.kind), event.time,
+                           api::get_description(event.kind).describe_event(event));
 }
 
 std::string format_json_warning(std::chrono::nanoseconds time, const std::string& message) {
-  return format_line({{"event", "warning"}, {"time_ns", time.count()}}, {{"message", message}});
+  return format_event_line("warning", time, {{"message", message}});
 }
 
 }  // namespace cedarline::client

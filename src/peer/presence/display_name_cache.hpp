@@ -1,6 +1,6 @@
 #pragma once
 
-#include <map>
+#include <absl/container/flat_hash_map.h>
 
 #include "overlay/services.hpp"
 
@@ -31,7 +31,7 @@ class DisplayNameCache {
   overlay::StateStore& store_;
   UserId owner_;
   Bytes record_;
-  std::map<UserId, Entry> entries_;
+  absl::flat_hash_map<UserId, Entry> entries_;
 };
 
 }  // namespace cedarline::presence
