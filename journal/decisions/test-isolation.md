@@ -60,7 +60,7 @@ So `serving` is reported up to 3.1 s before a sign-in that replaces a session is
 
 The ten unit test programs that use real time passed 4 times each under that load, and 5 times under the sanitizers (in a build from before these changes).
 
-**The storms and swarms need idle cores.** About half of those runs were `INVALID` for lag, at loads of 120 to 180. The valid ones that I recorded lagged by 0.2 to 2 s, against 3.
+**The storms and swarms need idle cores.** About half of those runs were `INVALID` for lag, at loads of 120 to 180. The valid ones that I recorded lagged by 0.06 to 2 s, against 3.
 Their bounds on calls have room: `demo.toml` failed no call on 24 simulated seeds at either size, and its time to callable was at most 1.02 s, against 5.
 I had no idle machine, so their margin in CI is not measured. In the first run, with 14 workers on those eight cores, two sign-ins and a gap in speech also missed their limits.
 
