@@ -46,7 +46,7 @@ Simulated, one seed each unless an entry above says otherwise.
 - `real-morning` met its time to callable and its directory amplification in [one run](decisions/start-cost.md#hint-updates), and missed `audio_gap_p99` with 3.0 s. Not traced.
 - `pool-loss` with seed 101 misses `audio_gap_p99` with 2.05 s. Not traced.
 - `sharp-storm`, `redial-morning`, `cascade` and `cold-start` (10,000 clients) and `flaky-pool` (5,000) met their targets for failed calls. `retry-flood` kept its amplification at a fifth of its size.
-- **Not run on this code:** any storm on real processes but the tests' small ones; the reproduction scripts of earlier finds, which last ran at 5f20a9b (135 of 140 held; [the other five are replaced](decisions/signed-history.md)); `tools/check_installation.sh`.
+- **Not run on this code:** any storm on real processes but the tests' small ones; the reproduction scripts of earlier finds, which last ran at 5f20a9b (135 of 140 held; [the other five are replaced](decisions/signed-history.md)); the last two steps of `tools/check_installation.sh` ([its run](results/installation-check.md)).
 
 ## Outside tests
 
@@ -103,5 +103,5 @@ I read the removed assertions of the later changes, and the checker's, up to f20
 
 Many new tests were not seen to fail without their change, and several models were written with the code or after it.
 
-These real-process tests were looped fewer than ten times: `test_sip_gateway` (6), `test_even_counts` (7), `test_rosters` (4), `test_restored_session`, `test_region_split`, `test_messages`, two rewritten tests of damaged files, and the
+These real-process tests were looped fewer than ten times: `test_even_counts` (7), `test_rosters` (4), `test_restored_session`, `test_region_split`, `test_messages`, two rewritten tests of damaged files, and the
 earlier testers' additions. `TelemetryTest.LateRingIsAFailure` once failed with another random stream, which is not traced.

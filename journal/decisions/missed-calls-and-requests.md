@@ -70,6 +70,10 @@ recipient's count are checked before the block and the rejection, so the reply s
 Both builds are b08a1551, and both ask for the display name with a first permit. The two misses of the enabled build are there without the features too; 6,038 of its
 13,072 attempts are re-attachments. One run each cannot show whether the 0.1 s of the time to callable is a cost or noise.
 
+After the [fixes of three races](../results/outside-test-account-features.md#fixed-later), one run with 6,000 clients, 30,000 accounts, `sign_in_capacity` 150 and 6 calls per user and hour
+listed all 120 calls to rebooting users, the last after 3.7 s, and kept every promise. It missed one target: `time_to_callable_p99` was **11.7 s** (173 samples; p95 2.0 s). The cause
+was not investigated.
+
 An audit of 100 s with 3 users read back 32 acknowledged changes of the new data, and found no violation.
 
 ## Not measured

@@ -40,6 +40,12 @@ A peer has one call at a time, and the protocol has no caller id apart from the 
 After a takeover, a phone's next registration must not sign in, or the two devices would displace each other every two minutes. A new Call-ID does not show a user's
 intent either, since a phone may choose one for a retry. So the takeover is stored, and dialling the account's own name clears it.
 
+## Busy
+
+Cedarline reports `busy` only before the ring, and the gateway must ring before it can ask the phone. So a phone's 486 was a plain `reject`, and left no missed call.
+`reject` now takes the cause `busy`. A new end reason would be clearer, but version 0.2 lists the reasons, so `call_ended` keeps `rejected` and adds `cause`. The C++ types
+have no field of their own for it: the command uses `presence`, and the event `error`.
+
 ## Audio
 
 Forwarding a phone's Opus unchanged would be cheapest. It was rejected because variable sizes reveal speech to a relay, and the low rate needs an encoder anyway.
