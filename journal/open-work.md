@@ -46,7 +46,7 @@ Simulated, one seed each unless an entry above says otherwise.
 - `real-morning` met its time to callable and its directory amplification in [one run](decisions/start-cost.md#hint-updates), and missed `audio_gap_p99` with 3.0 s. Not traced.
 - `pool-loss` with seed 101 misses `audio_gap_p99` with 2.05 s. Not traced.
 - `sharp-storm`, `redial-morning`, `cascade` and `cold-start` (10,000 clients) and `flaky-pool` (5,000) met their targets for failed calls. `retry-flood` kept its amplification at a fifth of its size.
-- **Not run on this code:** any storm on real processes but the tests' small ones; the reproduction scripts of earlier finds, which last ran at 5f20a9b (135 of 140 held; [the other five are replaced](decisions/signed-history.md)); the last two steps of `tools/check_installation.sh` ([its run](results/installation-check.md)).
+- **Not run on this code:** any storm on real processes but the tests' small ones; the last two steps of `tools/check_installation.sh` ([its run](results/installation-check.md)).
 
 ## Outside tests
 
@@ -57,8 +57,7 @@ Simulated, one seed each unless an entry above says otherwise.
 | Accounts, invisible users | 28 | Nine finds fixed, [three of them leaks](bugs/revocation-leftovers.md) | Partitions, `restore`, the library, size limits |
 | Sessions | 26 | Three finds fixed, two narrowed; all concern password changes or copied state | Power loss, partitions, a program written for 0.2 |
 
-The entries `outside-test-*.md` have the later ones. No tester has tried the erasure of witnesses, the removal of a hung leader, the supervisor's TLS server, the repair of a replica's files, the store's migration, slow disks, paced sign-ins,
-cold standbys, refusals before the handshake, a supernode's shedding of invites, PCM frames, echo cancellation, or the testers' own fixes.
+The entries `outside-test-*.md` have the later ones. [audit-0.3.md](results/audit-0.3.md) has ten more mechanisms. No tester has tried the supervisor's TLS server, slow disks, or the testers' own fixes.
 
 The audit once failed with seed 101 at four replicas, on a rule that is [stricter than the promise](decisions/login-order.md#is-the-promise-broken). That seed has since passed.
 
