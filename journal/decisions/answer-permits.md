@@ -7,7 +7,7 @@ prevents that (`models/answers.pml`), and a call fails if its audio takes over 1
 
 ## Options
 
-The brief's storm on consumer links, simulated: round trips of 20 to 250 ms, 8% of the hosts with 50 to 150 ms more each way, five replicas 30 to 145 ms
+The reference storm on consumer links, simulated: round trips of 20 to 250 ms, 8% of the hosts with 50 to 150 ms more each way, five replicas 30 to 145 ms
 apart, and the leader's disk wiped. It had 3,000 clients for 12 minutes, at 4 calls a user-hour.
 
 | Option | Failed calls, by seed | Of |

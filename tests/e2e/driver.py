@@ -28,6 +28,9 @@ REPLY_DEADLINE = 5.0
 PRESENCE_DEADLINE = 60.0
 DEFAULT_TIMEOUT = 30.0
 START_TIMEOUT = 200.0
+# It only ends a hang: concurrent simulations share the cores, and their results do not depend on
+# wall time.
+SIMULATION_TIMEOUT = 800.0
 # Above Linux's ephemeral ports and those that `up` and `storm` choose.
 BASE_PORTS = range(61_000, 65_500, 50)
 
@@ -70,8 +73,9 @@ def wait_until(condition: Callable[[], Any], timeout: float = DEFAULT_TIMEOUT) -
 
 
 def run_cedarline(*arguments: Argument, input_text: str = "") -> subprocess.CompletedProcess[str]:
+    timeout = SIMULATION_TIMEOUT if arguments[:1] == ("simulate",) else START_TIMEOUT
     return subprocess.run([CEDARLINE, *map(str, arguments)], input=input_text, text=True,
-                          capture_output=True, timeout=START_TIMEOUT, check=False)
+                          capture_output=True, timeout=timeout, check=False)
 
 
 def run_successfully(*arguments: Argument) -> str:

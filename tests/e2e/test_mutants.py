@@ -7,7 +7,7 @@ from typing import Any
 
 import pytest
 
-from driver import CEDARLINE, REPOSITORY, START_TIMEOUT, load_report
+from driver import CEDARLINE, REPOSITORY, SIMULATION_TIMEOUT, load_report
 
 MUTANT_DIRECTORY = REPOSITORY / "tests/mutants"
 PATCHES = sorted(MUTANT_DIRECTORY.glob("*/*.patch"))
@@ -23,7 +23,7 @@ def simulate_promises(program: Path, scenario: str, output_directory: Path,
                       expected_status: int) -> Any:
     result = subprocess.run(
         [program, "simulate", MUTANT_DIRECTORY / scenario, "--out", output_directory,
-         "--no-history"], text=True, capture_output=True, timeout=START_TIMEOUT, check=False)
+         "--no-history"], text=True, capture_output=True, timeout=SIMULATION_TIMEOUT, check=False)
     assert result.returncode == expected_status, result.stdout + result.stderr
     return load_report(output_directory)["promises"]
 
@@ -47,5 +47,5 @@ def test_mutant_violates_its_promise(tmp_path: Path, patch: Path) -> None:
 def test_mutant_rings_for_a_replayed_invite(patch: Path) -> None:
     result = subprocess.run(
         [CEDARLINE.parents[1] / "mutant-bin" / patch.stem, "--gtest_filter=DatedInviteTest.*"],
-        text=True, capture_output=True, timeout=START_TIMEOUT, check=False)
+        text=True, capture_output=True, timeout=SIMULATION_TIMEOUT, check=False)
     assert "[  FAILED  ] DatedInviteTest." in result.stdout
