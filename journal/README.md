@@ -78,9 +78,11 @@ code of its time, and names commits. All testers and reviewers in it are models.
 - [presence-with-the-account](decisions/presence-with-the-account.md): The chosen presence is stored with the account.
 - [unknown-presence](decisions/unknown-presence.md): A presence that cannot be confirmed shows as `unknown`.
 - [long-supernode-pause](decisions/long-supernode-pause.md): A long pause of the pool must not show a stopped contact as online.
+- [thirty-million](decisions/thirty-million.md): Presence and witnesses at 30M online.
 
 ### The directory under load
 
+- [large-directory](decisions/large-directory.md): The directory at 30M sessions.
 - [directory-admission](decisions/directory-admission.md): Admission, and a reserved time for each retry.
 - [goodput](decisions/goodput.md): The goodput of an overloaded replica.
 - [directory-session-table](decisions/directory-session-table.md): The session table is stored as a queue of records.
@@ -135,6 +137,7 @@ code of its time, and names commits. All testers and reviewers in it are models.
 - [fuzzing-supernodes](decisions/fuzzing-supernodes.md): Fuzzing supernodes as a signed-in account.
 - [promise-contradictions](decisions/promise-contradictions.md): Where the manual contradicted itself (M1 to M23).
 - [promise-limits](decisions/promise-limits.md): Where the manual promised less than the product's goals (L1 to L27).
+- [test-isolation](decisions/test-isolation.md): Tests keep their files in memory, and simulations run before real-time tests.
 
 ## Results
 
@@ -165,6 +168,8 @@ The current figures are in the manual: [storms](../docs/storms.md) and [performa
 - [outside-test-rings](results/outside-test-rings.md): An outside test of rings, takeovers and privacy.
 - [outside-test-account-features](results/outside-test-account-features.md): An outside test of missed calls, contact requests and call controls.
 - [outside-test-gateway](results/outside-test-gateway.md): An outside test of the SIP gateway, the C interface and the proxy.
+- [command-times](results/command-times.md): The time of each client command, through each interface.
+- [installation-check](results/installation-check.md): A run of the packages in a new system.
 
 ## Bugs
 

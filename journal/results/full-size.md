@@ -51,6 +51,25 @@ while the average of all machines rose by a tenth: clients that are late repeat 
 
 I had expected spare cores to absorb this. They lowered the median steal from 13% to 5%, but a host that is overloaded takes its share of every core. A valid run needs machines with reserved cores.
 
+## The simulator's prediction
+
+The same build and seed, with the power cut as a `restart` of 5% at 480 s for 60 s, in which 97% lose their state. It took 58 minutes and 23,600 CPU seconds on 12 threads of a busy machine, and 12 GiB.
+It started before the run's results were known, and was not repeated. [Its report](consumer-outage-6301-simulated.json) has the scenario.
+
+| | Simulated | Real | Error |
+|---|---|---|---|
+| **Time to callable, median** | 1.33 s | 1.52 s | **-12%** |
+| The same, p95 | 8.2 s | 13.0 s | -37% |
+| **The same, p99** | 218 s | 249 s | **-13%** |
+| Dial to ring: median; p99 | 0.65; 1.55 s | 0.74; 1.69 s | -12%; -8% |
+| All failed calls | 234 | 313 | -25% |
+| Those with both ends signed in | 0 | 41 | |
+| Violations; dropped calls | 0; 0 | 30; 0 | |
+| Directory amplification | 3.5 | 4.4 | -21% |
+| A witness's traffic | 100 kbit/s | 97 kbit/s | +3% |
+
+The median and p99 are within the 20% that was asked for, but the p99 mostly measures the outage's length. The simulation misses the same four bounds of `[expect]` as the run, so those misses are the product's.
+
 ## Where the time goes
 
 The limits are counted as in [the last run](time-at-full-size.md#requests), from propagation alone. `tools/report_time_use.py` made the tables.
