@@ -11,8 +11,8 @@ I had listed four causes from reading the code, with the repeated draw after a m
 
 | Cause | Share |
 |---|---|
-| A peer that knows no supernode serves at once if a client asks it. That assumed that clients remember only former supernodes, but they now cache candidates too | 52 of 63 promotions under loss and delay came from the empty pool, by this rule or its doubling rate; 11 from the draws |
-| A restarted peer whose link came up late had timed out on the directory and the pool. The first client's request then proved its network, and it served | In `consumer-flash` with 6,000 clients and `--supernode-cpu 0.01`, 76 of 110 promotions after the restart were of peers that had no sample yet |
+| A peer that knows no supernode serves at once if a client asks it. That assumed that clients remember only former supernodes, but they now cache candidates too | 49 of 61 promotions under loss and delay came from the empty pool, by this rule or its doubling rate; 12 from the draws |
+| A restarted peer whose link came up late had timed out on the directory and the pool. The first client's request then proved its network, and it served | In `consumer-flash` with 6,000 clients and `--supernode-cpu 0.01`, 91 of 114 promotions after the restart were of peers that had no sample yet |
 | The share of replacements is three times the supernodes per candidate, so each promotion raises it | It kept the pool growing once the first two were fixed |
 
 ## Fix
@@ -21,7 +21,7 @@ I had listed four causes from reading the code, with the repeated draw after a m
 
 | Variant; each adds to those above | Promoted of 60 candidates under loss and delay, seeds 3 to 5 | Starved `consumer-flash`: failed calls of 85; time to callable, p95 |
 |---|---|---|
-| Before | Seed 3: 63, with untested peers | 21; 26 s |
+| Before | Seed 3: 61, with untested peers | 21; 26 s |
 | A sparse pool or a late directory leaves only the selected replacements | 33, 24, 26 | 21; 27 s |
 | Timeouts before the first datagram do not count; replacements follow the clients' count | 29, 26, 26 | **42; 93 s** |
 | No count while a quarter of the supernodes have no free slot | 29, 26, 27 | 20; 41 s |
