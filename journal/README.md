@@ -100,6 +100,7 @@ code of its time, and names commits. All testers and reviewers in it are models.
 - [even-counts](decisions/even-counts.md): Four and six replicas restart without one host.
 - [slow-disks](decisions/slow-disks.md): Restarts on slow disks.
 - [histories](decisions/histories.md): History numbers decide when a replica may give up its data.
+- [sign-in-waves](decisions/sign-in-waves.md): The load at the directory's return, and fences on retired rosters.
 - [signed-history](decisions/signed-history.md): Clients carry a signed history to stale replicas.
 - [log-integrity](decisions/log-integrity.md): Replicas read and verify etcd's files themselves.
 - [store-integrity](decisions/store-integrity.md): The state digest and the scrub.

@@ -66,8 +66,9 @@ whose permits alone start a wait, so I did not change or rerun them.
 | `real-morning`, before the last three changes | 101 | 0 of 2,840 | **Callable 3.23 s; audio gap 3.4 s**; amplification 1.46 |
 | `pool-loss`, before the last three changes | 101 | 3 of 1,749 | Audio gap 1.68 s |
 | `--random-faults 200 --outages` | From 710000 | | No violation |
+| `--random-faults 100` | From 720000 | | Stopped after at least 66, none of which failed |
 
-The new attempt probably caused the miss of the amplification. The passes of the three pool losses are one seed each, and no change explains them, so their known issues stay.
+Between the two runs of `real-morning`, whose seeds differ, the amplification rose by 0.07: 76 more password attempts, 113 more resumes and 292 more requests to re-attach. So the new attempt explains at most a sixth of it. The passes of the three pool losses are one seed each, and no change explains them, so their known issues stay.
 
 ## What remains
 
