@@ -64,6 +64,10 @@ void ListSynchronizer::start_session(TimePoint now, const overlay::SessionInfo& 
   cache_.set_awaiting_grant(now, session.confirmation != overlay::Confirmation::directory);
   book_.reset_contacts(now, user);
   book_.load_cache();
+  if (!book_.has_list()) {
+    // Erases the stored names, which may be those of the previous user's contacts.
+    DisplayNameCache(context_.state_store, user).update_names({}, {}, now);
+  }
   const ContactTable::Header& header = book_.get_header();
   own_record_.start_session(
       book_.has_list() && (session.confirmation != overlay::Confirmation::directory ||

@@ -58,6 +58,16 @@ TEST_F(StoredListsTest, SignOutErasesThemAndTheNextSignInReadsThem) {
   EXPECT_EQ(device->run_command({list_contacts}).contacts.size(), 1);
 }
 
+TEST_F(StoredListsTest, SignInOfAnotherUserErasesTheDisplayNames) {
+  const auto has_display_names = [&] {
+    return !device->records[overlay::StateKey::display_names].empty();
+  };
+  ASSERT_EQ(get_outcome(device->run_command(make_sign_in("ann"))), ok);
+  ASSERT_TRUE(has_display_names());
+  ASSERT_EQ(get_outcome(device->run_command(make_sign_in("carl"))), ok);
+  EXPECT_FALSE(has_display_names());
+}
+
 TEST_F(StoredListsTest, StartWithoutASessionErasesThem) {
   device->kill_process();
   device->records.erase(overlay::StateKey::session);
