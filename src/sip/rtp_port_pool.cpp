@@ -23,6 +23,8 @@ runtime::Descriptor open_position_file(const GatewayConfig& config) {
   return file;
 }
 
+off_t get_flag_offset(std::int64_t port) { return off_t{sizeof(std::uint16_t)} + port; }
+
 }  // namespace
 
 RtpPortPool::RtpPortPool(const GatewayConfig& config, TimePoint now)
@@ -33,7 +35,19 @@ RtpPortPool::RtpPortPool(const GatewayConfig& config, TimePoint now)
   last_port_ = is_stored && min <= port && port <= max
                    ? port
                    : min + static_cast<int>(crypto::SecureRandom().draw_below(max - min + 1));
-  bind_spare_ports(now);
+  // A long call may have held the next port of the rotation when the previous process ended.
+  bind_spare_ports(now, [this](std::int64_t candidate) { return !load_taken_flag(candidate); });
+  bind_spare_ports(now, [](std::int64_t /*candidate*/) { return true; });
+}
+
+bool RtpPortPool::load_taken_flag(std::int64_t port) const {
+  std::uint8_t flag = 0;
+  return pread(position_file_.get(), &flag, 1, get_flag_offset(port)) == 1 && flag != 0;
+}
+
+void RtpPortPool::store_taken_flag(std::int64_t port, bool is_taken) const {
+  const std::uint8_t flag = is_taken ? 1 : 0;
+  std::ignore = pwrite(position_file_.get(), &flag, 1, get_flag_offset(port));
 }
 
 void RtpPortPool::SparePort::read_datagrams(TimePoint now) {
@@ -63,7 +77,12 @@ void RtpPortPool::handle_tick(TimePoint now) {
       port.read_datagrams(now);
     }
   }
-  bind_spare_ports(now);
+  const auto earlier_count = std::ssize(spare_ports_);
+  bind_spare_ports(now, [](std::int64_t /*candidate*/) { return true; });
+  for (auto port = std::next(spare_ports_.begin(), earlier_count); port != spare_ports_.end();
+       ++port) {
+    store_taken_flag(runtime::get_socket_address(port->socket).port, false);
+  }
 }
 
 runtime::Descriptor RtpPortPool::take_socket(TimePoint now, const SourceFilter& is_call_source) {
@@ -77,13 +96,14 @@ runtime::Descriptor RtpPortPool::take_socket(TimePoint now, const SourceFilter& 
       const std::uint16_t number = runtime::get_socket_address(socket).port;
       // If the disk is full, the next start only lacks the second precaution.
       std::ignore = pwrite(position_file_.get(), &number, sizeof(number), 0);
+      store_taken_flag(number, true);
       return socket;
     }
   }
   return {};
 }
 
-void RtpPortPool::bind_spare_ports(TimePoint now) {
+void RtpPortPool::bind_spare_ports(TimePoint now, const PortFilter& is_eligible) {
   const auto [min, max] = config_.rtp_ports;
   const std::int64_t first_port = min + min % 2;
   runtime::Descriptor socket;
@@ -95,7 +115,8 @@ void RtpPortPool::bind_spare_ports(TimePoint now) {
     }
     const std::int64_t next_port = last_port_ - last_port_ % 2 + 2;
     last_port_ = next_port <= max ? next_port : first_port;
-    if (runtime::bind_socket(socket,
+    if (is_eligible(last_port_) &&
+        runtime::bind_socket(socket,
                              {config_.listen_address.ip, static_cast<std::uint16_t>(last_port_)})) {
       spare_ports_.push_back({std::exchange(socket, {}), now});
     }

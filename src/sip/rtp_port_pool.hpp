@@ -2,6 +2,7 @@
 // told from those of another phone. So a call never gets a port to which its host already sends:
 // - A port is bound and observed for silence_duration_min before any SDP names it.
 // - Ports are used in rotation, which continues after a restart, because such a phone may be muted.
+//   A restart puts the ports that calls may have held behind the spare ones.
 #pragma once
 
 #include <functional>
@@ -42,10 +43,15 @@ class RtpPortPool {
     void read_datagrams(TimePoint now);
   };
 
-  void bind_spare_ports(TimePoint now);
+  using PortFilter = std::function<bool(std::int64_t port)>;
+
+  void bind_spare_ports(TimePoint now, const PortFilter& is_eligible);
+  bool load_taken_flag(std::int64_t port) const;
+  void store_taken_flag(std::int64_t port, bool is_taken) const;
 
   const GatewayConfig& config_;
-  /// Holds the port that was last taken.
+  /// Holds the port that was last taken, and then one byte for each port: 1 from its take_socket
+  /// until handle_tick binds it again.
   const runtime::Descriptor position_file_;
   /// The port that was last tried.
   std::int64_t last_port_ = 0;

@@ -80,5 +80,23 @@ TEST_F(RtpPortPoolTest, PortIsSkippedWhileThePhonesHostSendsToIt) {
   EXPECT_EQ(take_port(1s + silence), 20'000);
 }
 
+TEST_F(RtpPortPoolTest, PortOfALongCallIsUsedLastAfterRestarts) {
+  restart_at_first_port();
+  runtime::Descriptor long_call =
+      pool->take_socket(start_time + silence, [](std::uint32_t /*ip*/) { return false; });
+  ASSERT_EQ(runtime::get_socket_address(long_call).port, 20'000);
+  // Short calls advance the rotation to the long call's port.
+  ASSERT_EQ(take_port(silence), 20'002);
+  ASSERT_EQ(take_port(silence), 20'004);
+  pool->handle_tick(start_time + silence);
+
+  long_call = {};
+  pool.emplace(config, start_time);
+  pool.emplace(config, start_time);
+  for (const int expected : {20'002, 20'004, 20'000}) {
+    EXPECT_EQ(take_port(silence), expected);
+  }
+}
+
 }  // namespace
 }  // namespace cedarline::sip
