@@ -97,6 +97,19 @@ def read_password() -> str:
     return input().removeprefix("\ufeff").removesuffix("\r")
 
 
+def dial_user(client: Client, user: str, callee: str) -> int:
+    """Return the call_id once `callee` rings. Sign in unless the stored session is still valid."""
+    if client.run_command("get_status")["user"] == user.strip().lower():
+        try:
+            return int(client.run_command("call", user=callee)["call_id"])
+        except RuntimeError:
+            # The user is empty if the directory has refused the resume, as after a newer login.
+            if client.run_command("get_status")["user"]:
+                raise
+    client.run_command("sign_in", user=user, password=read_password())
+    return int(client.run_command("call", user=callee)["call_id"])
+
+
 def wait_for_answer(client: Client, call_id: int) -> None:
     while True:
         event = client.receive_message(200)
@@ -123,6 +136,9 @@ def place_call(network_file: str, state_directory: str, user: str, callee: str, 
                output_file: str) -> None:
     if os.path.exists(output_file) and os.path.samefile(input_file, output_file):
         raise RuntimeError(f"{output_file} is both the input and the output")
+    if not os.access(os.path.dirname(output_file) or ".", os.W_OK | os.X_OK) and not os.access(
+            output_file, os.W_OK):
+        raise RuntimeError(f"{output_file} is not writable")
     with wave.open(input_file) as speech:
         if (speech.getnchannels(), speech.getsampwidth()) != (1, SAMPLE_SIZE):
             raise RuntimeError(f"{input_file} must be mono with 16 bits")
@@ -130,9 +146,7 @@ def place_call(network_file: str, state_directory: str, user: str, callee: str, 
                         supernode_mode="never", pcm_sample_rate=speech.getframerate(),
                         cancels_echo=False)
         try:
-            if client.run_command("get_status")["user"] != user.strip().lower():
-                client.run_command("sign_in", user=user, password=read_password())
-            call_id = client.run_command("call", user=callee)["call_id"]
+            call_id = dial_user(client, user, callee)
             print("Ringing.", flush=True)
             wait_for_answer(client, call_id)
             print("Connected.", flush=True)
@@ -150,4 +164,7 @@ if __name__ == "__main__":
     try:
         place_call(*sys.argv[1:])
     except (RuntimeError, OSError, EOFError, wave.Error) as failure:
-        sys.exit(f"place_call.py: {failure}")
+        # The EOFError of the wave module has no message.
+        sys.exit(f"place_call.py: {str(failure) or 'the WAV header is truncated'}")
+    except KeyboardInterrupt:
+        sys.exit(130)
