@@ -62,6 +62,18 @@ TEST_F(MissedCallTest, RejectionAsBusyReachesTheCallerAndIsListed) {
   EXPECT_EQ(get_last_event(bob, EventKind::call_ended).error.code, ErrorCode::busy);
 }
 
+// journal/results/outside-test-phones.md
+TEST_F(MissedCallTest, ExpectedFailureRejectionAsBusyAfterTheCallersReportIsListedAsBusy) {
+  const CallId call_id = ring_ann();
+  cut_off_peer(*ann);
+  run_successfully(ann, {.kind = reject, .presence = Presence::busy, .call_id = call_id});
+  run_successfully(bob, {.kind = hang_up, .call_id = call_id});
+  network.run_for(15s);
+  network.filter = nullptr;
+  network.run_for(60s);
+  EXPECT_EQ(list_calls(ann), Lines{"bob busy"});
+}
+
 TEST_F(MissedCallTest, UnansweredRingIsListedOnceAlthoughBothEndsReportIt) {
   // The application may use one call_id for every call.
   for (const Duration ring_duration : {Duration(1s), peer::ring_timeout + 1s}) {
