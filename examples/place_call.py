@@ -44,6 +44,12 @@ def load_library() -> ctypes.CDLL:
     return library
 
 
+class CommandError(RuntimeError):
+    def __init__(self, command: str, reply: Message) -> None:
+        super().__init__(f"{command}: {reply['message']} ({reply['error']})")
+        self.code: str = reply["error"]
+
+
 class Client:
     def __init__(self, **options: Any) -> None:
         self.library = load_library()
@@ -65,12 +71,12 @@ class Client:
         return text
 
     def run_command(self, command: str, **arguments: Any) -> Message:
-        """Return the reply, or raise RuntimeError if it is a failure."""
+        """Return the reply, or raise CommandError if it is a failure."""
         request = json.dumps({"command": command, **arguments}).encode()
         reply: Message = json.loads(
             self.take_string(self.library.cedarline_execute_command(self.handle, request)))
         if not reply["ok"]:
-            raise RuntimeError(f"{command}: {reply['message']} ({reply['error']})")
+            raise CommandError(command, reply)
         return reply
 
     def receive_message(self, timeout_ms: int) -> Message:
@@ -102,9 +108,8 @@ def dial_user(client: Client, user: str, callee: str) -> int:
     if client.run_command("get_status")["user"] == user.strip().lower():
         try:
             return int(client.run_command("call", user=callee)["call_id"])
-        except RuntimeError:
-            # The user is empty if the directory has refused the resume, as after a newer login.
-            if client.run_command("get_status")["user"]:
+        except CommandError as error:
+            if error.code not in ("not_signed_in", "superseded", "stale_state"):
                 raise
     client.run_command("sign_in", user=user, password=read_password())
     return int(client.run_command("call", user=callee)["call_id"])
