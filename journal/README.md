@@ -169,6 +169,7 @@ The current figures are in the manual: [storms](../docs/storms.md) and [performa
 - [outside-test-rings](results/outside-test-rings.md): An outside test of rings, takeovers and privacy.
 - [outside-test-account-features](results/outside-test-account-features.md): An outside test of missed calls, contact requests and call controls.
 - [outside-test-gateway](results/outside-test-gateway.md): An outside test of the SIP gateway, the C interface and the proxy.
+- [outside-test-phones](results/outside-test-phones.md): An outside test of the gateway's ports and hold, missed calls, audio files and presence.
 - [command-times](results/command-times.md): The time of each client command, through each interface.
 - [installation-check](results/installation-check.md): A run of the packages in a new system.
 
