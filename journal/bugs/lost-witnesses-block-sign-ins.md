@@ -22,6 +22,9 @@ which version 0.2 kept. With the 5% of the shipped scenarios, the chance is belo
 
 The second runs, with erasures. These are the seeds on which the problem was found. Detection takes up to 8 s and a replacement about 15 s, so no such rule helps in a storm of a few seconds.
 
+Since 410462ed, those 10 s grow with the pool above 5,000 supernodes, to 90 s from 45,000. A fence needs 21 members of the predecessor until it retires, so the 11 members then have 80 s more in which to vanish.
+That follows from the code, and was not simulated.
+
 ## Erasures
 
 Only the member's owner can know that its key is gone, and the owner could acknowledge anything with that key. So its word costs no new trust. A role report names a hash of the machine id, the path and the

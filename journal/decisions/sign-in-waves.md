@@ -42,7 +42,7 @@ A long back-off for presence writes was written and dropped: a later choice of `
 
 Five of the seven slowest starts in `real-morning` were password sign-ins; three of them took 7 to 8 s. I guessed that the witnesses' 1,024 buckets were too few. A trace showed that nearly every wait came from a retired roster.
 A storm replaces rosters, and a member then answered every fence with the time since the roster's last permit for anybody. It now answers with the earlier of that and the user's own wait. `fences.pml` and `rosters.pml` model one user,
-whose permits alone start a wait, so I did not change or rerun them.
+whose permits alone start a wait, so I did not change or rerun them. [The review](#review) added a model.
 
 | Link up to signed in by password | Median | 90% | 99% |
 |---|---|---|---|
@@ -76,3 +76,35 @@ Between the two runs of `real-morning`, whose seeds differ, the amplification ro
 - **`total-pool-loss`.** Most failed calls were answered while the pool died, before any cold standby served. In both calls that I traced, the callee's cold standby never answered, and the ends needed 3 s to meet. A second cold standby was not tried.
 - **`pool-loss-without-quorum`.** On a bad seed, 15 replacements served in place of 36, and rings were late for 15 s.
 - **`real-morning`'s audio gap** is the worst of about 85 calls. With seed 101 that call's audio had been impaired for 10 s before its relay failed. Not traced further.
+
+## Review
+
+A model that wrote none of these commits read them for wrong answers. It ran spin, and no C++.
+
+### The fence on a retired roster (71f66e8e) is safe
+
+An acknowledgement must mean two things for its roster: the member signs no more for the replaced login, and its earlier signatures have expired. The synced retirement gives the first. Either of the two waits gives the second, so their minimum does.
+
+| Concern | Why the rule holds |
+|---|---|
+| Signatures under both rosters | The permit log has one entry for each user, which both rosters update. The rule reads `signature_time`. `fenced_signature_time` would be wrong, because a retired roster raises no floor |
+| A reboot; inherited marks | A grant leaves only under a durable mark of its user's bucket, which stays for a wait after the last signature, and for a wait after a start. Both waits include inherited marks. The report waits for the retirement's sync |
+| A rollback | The member is one of the two faulty ones, as before |
+| Eviction | An entry survives 100,000 other users. The rate limit admits 14,320 in one wait, which a `static_assert` checks |
+| The directory | A report names its roster, and counts only in that roster's `FenceRunner`. A roster's end depends on `retirement_wait_ms`, which is unchanged |
+| A roster of an earlier history | It is inactive in the same way, and the new history is synced before the report. Not modelled |
+
+`models/witnesses/retirements.pml` has one witness with both rosters, two users and explicit timers. It passes in 8,061 states, seven weakened variants fail, and the new early acknowledgement is reachable. That adds 7 s to the tests.
+It leaves the overlap of the quorums to `fences.pml` and `rosters.pml`.
+
+### The other commits
+
+| Commit | Result |
+|---|---|
+| d31a02f6, the first challenge | No older login wins through it. **A cost, not reproduced:** take a replica whose log clock lags by more than the time between two commands, and whose challenge takes over 0.9 s. The later command now fetches a second challenge, which is refused with `superseded`, even if the earlier login was granted before it. The two are closer than that round trip, but the manual's limit names only the older login's. It is open because that replica cannot tell this from the bug that the commit fixes |
+| 5bfdb977, late hashes | The cache's key covers every argument of the hash: the password, the salt and both cost fields. So a hit equals a new computation, for any user. Entries are freed a minute after the last late hash, but not zeroed |
+| ae7d2ffb, 5d91a6eb, new attempts | Both cancel the open request and keep the login's key seed, command time and date. So the repetition is a duplicate or a renewal, as after a timeout |
+| 95bf733a, early role replies | The client takes no such reply as a validation, and the reply holds no lease or permit. A replaced supernode can get one more reply from a lagging replica. A replica that has missed a new witness key can choose the old one, which is then an absent member |
+| 26b757ef, one signature | The comparison covers both fields of a notice. No timer has changed |
+| b0b115ad, repeated notices | A replica whose log is current does not pace a takeover, so the 5 s are unaffected. If every replica restarts before it has delivered the notices, they were late already, and now follow up to ten times more slowly |
+| 410462ed, later retirements | Safe, since a fence covers every live roster. **A cost, not simulated:** [vanishing members](../bugs/lost-witnesses-block-sign-ins.md) have up to 80 s more in which to block a shard's takeovers. The known issue now says so |

@@ -100,6 +100,9 @@ virtual machine that returns to a snapshot of its memory is both rolled back and
    it syncs its file before it acknowledges anything in it.
 4. The fence is finished when each covered roster has W acknowledgements of its own members, or has ended (R2), and the directory's own permit wait is
    over. [`SMALL_OVERLAP`, `POOLED_QUORUM`, `NO_DIRECTORY_WAIT`]
+5. (`retirements.pml`) A member that has synced a roster's retirement stores no floor for it. It acknowledges a fence for that roster one witness wait after the earlier of its last
+   signature for that user under any roster, and its last signature for that roster. An inherited mark counts as a signature at the start.
+   [`FENCED_SIGNATURES_ONLY`, `NO_USER_START_WAIT`, `NO_ROSTER_START_WAIT`, `EARLY_EVICTION`, `UNSYNCED_RETIREMENT`, `SHARED_ACKNOWLEDGEMENT`]
 
 ### T. Tables (witness; `rosters.pml`)
 
@@ -219,6 +222,7 @@ All are exhaustive, with spin 6.5.2 and no hash compaction. The tests reject a s
 | `rosters` (n, R, W, f) | 3, 2, 2, 0 | 715,866 | 4, 3, 3, 1 | 3,421,112 |
 | | 3, 2, 3, 1 | 133,342 | 5, 4, 4, 2 | 15,220,866 |
 | | 3, 3, 2, 1 | 209,352 | | |
+| `retirements` (one witness; wait in ticks) | 2 | 8,061 | | |
 | `leases` (lease, permit in ticks) | 3, 2 | 110,957 | 6, 3 | 2,063,649 |
 | `certificates` (requests) | 3 | 22,675 | 5 | 8,761,249 |
 | | 4 | 445,878 | | |
