@@ -58,3 +58,47 @@ It does not lock its memory, so paging that stalls every process would count as 
 ## Not checked
 
 New test files, and whether the fixes behind removed expected failures are complete. Of the changed tests only `MachineFreezes.*` was run, and no spin model. No real machine was frozen.
+
+## Second review: 081ec0da to bca87f45
+
+Another model that wrote none of the changes read the diff of every existing test, model, checker rule and audit rule. No existing scenario's settings changed.
+Runs used the build of 62ab02c1, at a load of 60 to 110. Changes that are not listed only add assertions, or follow a renamed file or a signature.
+
+| Change | Judgement |
+|---|---|
+| A freeze of up to 3 s stops only the device's active time | Stricter: it excuses a subset of what it did. A scenario's `suspend` first ends the machine's freeze, and a suspended device gets neither of its records. A longer freeze that a record cuts short still counts as long, as before |
+| `test_restart_of_every_supernode_fails_few_calls` | **Looser, and stated** in the known issues: CI now enforces 2%, not 1%, though on eight seeds. Restoring it needs [a fix of the product](../bugs/pool-restart-fails-one-percent.md) |
+| `BlockedContactSeesNoPresence` | Waits 15 s longer for `offline`, within the promised 60 s. It now also forbids a presence that was published after the rollback |
+| `KeyThatOneUserRequested...` | Same assertion. It recognizes the request by a size over 400 bytes, which another packet could have. That it fails without its rule is its author's result, and was not repeated |
+| `SessionWithoutListsTest` | Its three cases remain in `SignInBeforeOutageTest`, with lists that are too long to wait for |
+| The audit judges an `answer` at the time of the connection | Looser only for a call of that id that had connected in that process before the replacement. Tests keep a later connection, and another call's, violations |
+| The audit takes `blocked` for no read of a block if the callee has set a call policy | Needed, since the policy gives the same error. Only the trials set one, so the main workload is judged as before |
+| `test_short_audit_finds_no_violation` has `--no-witnesses` | The same deployment as before. **CI does not run the audit with witnesses** |
+| `Generator` waits for the event `enrolled` | Same assertion |
+
+**A late build still fails.** A freeze was inserted at 15 s into a simulated history of `no_client_deadline`, whose header was changed to four machines. The records within the freeze were moved to its end.
+
+| Freeze | Verdict | Violations of `sign_in_deadline`, with and without the correction | One reply that took 9.63 s counts as |
+|---|---|---|---|
+| 0.5 s | `fail` | 913 and 913 | 9.13 s |
+| 2.9 s | `fail` | 901 and 913 | 6.73 s |
+
+`dropped_calls`, `recovery_time` and `call_failure_rate` were equal with and without it. The first attempt kept the header of one machine, for which `check` corrects nothing.
+
+### Failures by chance
+
+The new real-time tests were read for races, shared ports, rate limits that a faster machine would reach, and missing packages. The fixed ports 2900, 3000 to 16383 and 20000 to 20004 are bound only on a test's own address.
+
+One cause was removed. Simulations now run beside each other on all cores, but had a timeout of 200 s, of which two took 121 and 150 s in an earlier, slow run of the suite. No result depends on wall time, so it is now 800 s.
+
+| Tests | Runs, all as expected |
+|---|---|
+| `test_large_directory.py` | 40 |
+| `test_emulated_supernodes_answer_notices_and_directives` | 10 |
+| The six new or changed tests of `test_sip_gateway.py` | 10; the two of RTP ports 10 more at bca87f45 |
+| The two tests of `test_administration.py` that were expected failures | 20 |
+| The strict expected failure of `test_store_confirmation.py` | 10 |
+| The 85 new unit test cases at 62ab02c1 | 3 |
+| `RtpPortPoolTest`, whose first port is random, after its last change | 300 |
+
+Not run: an idle machine, the sanitizers, the simulation stage, the audit, and the changed tests of `test_c_interface.py`, `test_package.py` and `test_bench.py`.
