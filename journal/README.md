@@ -168,6 +168,7 @@ The current figures are in the manual: [storms](../docs/storms.md) and [performa
 - [review-of-changed-checks](results/review-of-changed-checks.md): A review of the tests and checks that were changed for 0.3.
 - [outside-test-rings](results/outside-test-rings.md): An outside test of rings, takeovers and privacy.
 - [outside-test-account-features](results/outside-test-account-features.md): An outside test of missed calls, contact requests and call controls.
+- [outside-test-lists](results/outside-test-lists.md): An outside test of sign-ins with their lists, rolled-back devices and upgrades, and of the manual.
 - [outside-test-gateway](results/outside-test-gateway.md): An outside test of the SIP gateway, the C interface and the proxy.
 - [outside-test-phones](results/outside-test-phones.md): An outside test of the gateway's ports and hold, missed calls, audio files and presence.
 - [command-times](results/command-times.md): The time of each client command, through each interface.

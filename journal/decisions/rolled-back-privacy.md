@@ -45,6 +45,7 @@ These could be closed, at the stated price.
 |---|---|
 | The directory fails within 5 s of a removal or an `invisible` that it has stored | Sending each at once, as for a block: 31 signed directives from every replica |
 | Witnesses that joined later know nothing of a removal by a user without blocks (`ExpectedFailureWitnessesThatJoinedLaterKnowOfARemoval`) | A list version for every row, which doubles the table |
+| An `invisible` from an outage has reached only the witnesses, and the rolled-back device starts after the directory's return ([found later](../results/outside-test-lists.md#finds)) | The witnesses report such versions to the directory, or every start waits for them before it publishes |
 | They know only that the user is invisible, so a snapshot from between two such choices of one login passes | A read of the store for each invisible row |
 | Until its grant or confirmation, about a second, the device rings for a stranger who knows its supernodes | That wait before every restarted device's first ring |
 | The snapshot was taken while a revocation was in flight, which then failed, and exactly one was made later | A version that counts only applied changes cannot be stated without the directory |

@@ -266,6 +266,16 @@ TEST_F(RolledBackChoiceTest, ChoiceThatWasMadeWithoutTheDirectoryHolds) {
   expect_hidden_after_rollback();
 }
 
+TEST_F(RolledBackChoiceTest, ExpectedFailureChoiceThatOnlyTheWitnessesHaveHoldsAfterTheOutage) {
+  snapshot = ann->records;
+  kill_replicas();
+  choose_presence(Presence::invisible);
+  stop_ann();
+  cluster.restart_replicas();
+  network.run_for(40s);
+  expect_hidden_after_rollback();
+}
+
 TEST_F(RolledBackChoiceTest, WitnessesThatJoinedLaterKnowOfTheChoice) {
   snapshot = ann->records;
   choose_presence(Presence::invisible);
