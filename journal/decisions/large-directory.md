@@ -1,7 +1,7 @@
 # The directory at 30M sessions
 
 **Problem.** Every earlier measurement of the directory ran without supernodes. 30M online need 166,000 of them, and each costs the directory reports, takeover notices and
-witnesses' directives. `cedarline load` now emulates them, and `tools/measure_large_directory.py` runs it on many machines.
+witnesses' directives. `cedarline load` now emulates them, and `tools/measure_large_directory.py` runs it on many machines. [The results](../results/large-directory.md) are separate.
 
 The runs below used 8 cores of an AMD EPYC virtual machine at a load average of 60 to 280, over loopback, with stores in tmpfs. Their counts are sound; their times are upper bounds.
 
@@ -50,7 +50,7 @@ The generator transmits a report up to eight times and a real supernode up to si
 ## The log bounds a rebuild
 
 The log is kept for a downloading replica up to 2 GiB. Past that its checkpoint is useless, and it starts again. By the fields' sizes, a report took 97 bytes, 49 of them for the witness offer. The offer is now in one report of eight, which gives 56.
-A storm then fills 2 GiB in about 380 s instead of 290, and reports alone in 900 s instead of 530. This gain was not timed.
+A storm then fills 2 GiB in about 380 s instead of 290, and reports alone in 900 s instead of 530. This gain was not timed by itself; the full run measured 350 s, and [still hit the bound](../bugs/rebuild-outlasts-the-log.md).
 
 A higher bound was not chosen: appends stop at 4 GiB, a joining member gets a copy of the whole database, and the leader's scrub makes another. In the run above, a log of 1.1 GB took 12 s to reach the
 new member, and the leader's disk use rose from 1.8 to 3.7 GiB.
