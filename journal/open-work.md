@@ -7,8 +7,8 @@ shared 32 cores with seven other workloads, at a load of 50 to 290, so real-time
 
 | Mechanism | State |
 |---|---|
-| [Witnesses](decisions/witness-protocol.md), [rosters](decisions/roster-records.md), [certificates](decisions/certificates.md) | Built, and [improved](results/outage-storms.md). No rival design was built. `shared-patch` and `flash-storm` have not run on real processes, and no scenario but `slow-replica-links` and `pool-loss-without-quorum` on three fresh seeds. That all clients resume within 10 minutes of the return is not shown. The median takeover was not compared with one without witnesses. A refusal by 13 signatures has no model |
-| [Even counts](decisions/even-counts.md) | The schedules, procedures and disk sweeps pass at 3 to 6 replicas, and the audit on its own seed and 7 of 8 fresh ones. That was before the last changes. The three directories have 9,631 lines |
+| [Witnesses](decisions/witness-protocol.md), [rosters](decisions/roster-records.md), [certificates](decisions/certificates.md) | Built, and [improved](results/outage-storms.md). No rival design was built. `flash-storm` [ran on real processes](results/versions-side-by-side.md), and missed its presence lag in one run of three; `shared-patch` did not. On the last code, `shared-patch` has one fresh seed, `flash-storm` two and `long-outage` none. `slow-replica-links` misses its target with 0.37 to 0.58%. A witness sends 97 kbit/s in the full-size run and 191 in a calling peak, against 50. The median takeover was not compared with one without witnesses. A refusal by 13 signatures has no model |
+| [Even counts](decisions/even-counts.md) | The schedules, procedures and disk sweeps pass at 3 to 6 replicas, and [the audit](results/audit-0.3.md) at 4, 5 and 6. At three, every run of it had stalls of the machine |
 | [Debian 13](results/debian-13.md) | It builds. `make test` was stopped there at 46% of the end-to-end tests, with three failures: two are fixed, and a silent peer in `test_upgrade` is not traced. The script has never run to its end |
 | [Administration](decisions/administration.md) | Built, without a model, a broken build or a fuzz target. A running session outlives a raised minimum version. `restore` can revive a used token |
 | Missed calls, contact requests | Built. Their cost on the thread that applies the log is not measured, and the harness does not use the call policy |
@@ -16,9 +16,10 @@ shared 32 cores with seven other workloads, at a load of 50 to 290, so real-time
 | [Certified stores](decisions/certified-stores.md) | A wrongly applied entry is still found only by a comparison. The seeded schedules do not run its rules |
 | [Supernode standing](decisions/supernode-standing.md) | The security rows are only narrowed. The eviction rule has no model |
 | [Low rate](decisions/low-rate.md) | Slow ends can still drop a call after a pool loss: `split-group-presence` did with seed 2 |
-| [Full size](results/time-at-full-size.md) | Two invalid runs, before most of the speed work. The next needs four cores on each client machine. Nothing was done for 30M |
+| [Full size](results/full-size.md) | No valid run. The last failed 0.08% of the calls between devices with a session, and preceded some changes of the protocol. The flash storm that did not recover was not repeated |
+| [30M](../docs/scale.md) | One presence group meets its bounds, and witnesses miss theirs. [The directory](decisions/large-directory.md) granted 98.9% of 30M resumes in 10 minutes, with 110M short accounts. [A rebuild can repeat for good](bugs/rebuild-outlasts-the-log.md) at the target's size |
 
-The `migration` module lacks disks without a network id, old log entries, key files, contact tables and uptime histories. The README and the manual are not yet restructured, and the journal has no index.
+The `migration` module [lacks](decisions/migration.md) disks without a network id, old log entries and key files. A clean build takes [93% of the CPU time of 0.2](results/versions-side-by-side.md), against a goal of 60%.
 
 ## Speed
 
@@ -36,7 +37,7 @@ The `migration` module lacks disks without a network id, old log entries, key fi
 | Datagrams of a stranger's 10 s ring: direct; relayed | 81; 226 | **27; 73** in virtual time, and **27**; 54 in the benchmark | 25; 60 | [Datagrams](decisions/call-datagrams.md) |
 | A start: CPU; handshakes | 12.3 ms; 12 | **About 13.4 ms**, estimated; **7** | 4 ms; 4 | [Start cost](decisions/start-cost.md) |
 
-The benchmark's host was noisy, which favours these ratios, and the ratios of 0.2 in this table are from a quiet one. In absolute CPU time, direct calls and resumes are slower than in 0.2. The directory's share of a direct call has had no
+No speed target was worked on after these measurements. The benchmark's host was noisy, which favours these ratios, and the ratios of 0.2 in this table are from a quiet one. In absolute CPU time, direct calls and resumes are slower than in 0.2. The directory's share of a direct call has had no
 attempt. The [collapse](decisions/queue-collapse.md) is narrowed, not removed.
 
 ## Scenarios
@@ -46,7 +47,7 @@ Simulated, one seed each unless an entry above says otherwise.
 - `real-morning` met its time to callable and its directory amplification in [one run](decisions/start-cost.md#hint-updates), and missed `audio_gap_p99` with 3.0 s. Not traced.
 - `pool-loss` with seed 101 missed `audio_gap_p99` with 2.05 s, and met it on later code, without a fix. [The latest runs](decisions/sign-in-waves.md#runs) miss `real-morning`'s amplification with 1.53, and `slow-replica-links`' target.
 - `sharp-storm`, `redial-morning`, `cascade` and `cold-start` (10,000 clients) and `flaky-pool` (5,000) met their targets for failed calls. `retry-flood` kept its amplification at a fifth of its size.
-- **Not run on this code:** any storm on real processes but the tests' small ones; the last two steps of `tools/check_installation.sh` ([its run](results/installation-check.md)).
+- **Not run on this code:** `real-morning` and `pool-loss` on real processes.
 
 ## Outside tests
 
@@ -68,7 +69,7 @@ Challenges are dropped while a replica lacks an exact log clock. That wait was o
 - [Lost witnesses block password sign-ins](bugs/lost-witnesses-block-sign-ins.md) for up to a lease. Version 0.2 kept `storm_recovery` there.
 - A callee that is paused with its clock rings for the rest of its permit: 3 s instead of 2, or 15 s from witnesses. If the caller's machine is paused with it, [it can also answer](decisions/answer-permits.md).
 - A resume no longer excludes a clone of a whole machine at once, and after a storm the witnesses may hear of it only 42 minutes later. After a password change during a call, a modified copy can dial until that call ends.
-- A device whose state directory is rolled back during an outage [can still forget a change](decisions/rolled-back-privacy.md#what-remains) of which its witnesses have not heard. No tester has tried that fix.
+- A device whose state directory is rolled back during an outage [can still forget a change](decisions/rolled-back-privacy.md#what-remains) of which its witnesses have not heard. [A tester](results/outside-test-lists.md) found one more such case.
 - A party that forges its source can aim 25 audio packets at a third party, not only probes.
 - A dial that is cancelled at once can ring for one round trip.
 
@@ -76,7 +77,7 @@ Challenges are dropped while a replica lacks an exact log clock. That wait was o
 
 - A takeover waits up to 15.9 s if witnesses have signed for that user, and 3.1 s during a ring. In `flash-storm`, 39 to 56% of them wait over 5 s.
 - A `--relay-only` caller fails above round trips of about 740 ms. A link handshake verifies two signatures.
-- Directory amplification is 1.45 in `real-morning`. Before [that change](decisions/start-cost.md#hint-updates) it was 3 where every client is distant, and 5.6 through an outage with 300,000 clients.
+- Directory amplification is 1.45 to 1.53 in `real-morning`, 3.0 instead of 2.1 in `flash-storm`, and 4.4 through an outage with 300,000 clients. `flash-storm` takes 28% more CPU time.
 - A supernode's control traffic in `total-pool-loss` is 380 to 418 kbit/s instead of 282 to 300. Not traced.
 - With supernodes that die at six times a storm's rate, 18 of 17,800 calls have late audio instead of 4. Not traced.
 - Not measured again: with every uplink at 256 kbit/s, presence violations rose from 2,700 to 7,000. `thin-pool-presence` with seed 2 failed 1.08% of calls instead of none.
@@ -85,7 +86,7 @@ Challenges are dropped while a replica lacks an exact log clock. That wait was o
 
 ## Changed checks
 
-[A review](results/review-of-changed-checks.md) covers the changes after d3a7b77e.
+[A review](results/review-of-changed-checks.md) covers the changes from d3a7b77e to bca87f45. The test of a restart of every supernode [is looser](bugs/pool-restart-fails-one-percent.md): its bound of 1% is an expected failure again, and CI enforces 2%.
 
 Another model reviewed those up to 800b66e, and found eight that were looser. These are strict again, or replaced: the permit of zero latency, the loss of a dominant supernode,
 writes during a resize of one replica, the relay's smaller uplink, the owner's cut in the salt test, and both deleted expected failures. Two remain: `test_takeover[cloned_state]` accepted two end
