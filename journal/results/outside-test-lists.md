@@ -27,9 +27,9 @@ The source contradicted none of it. These questions stayed open, and their pages
 |---|---|---|
 | A sign-in with its lists | 0, 17, 300, 2,304, 2,500 and 5,000 contacts. Round trips up to 2 s, 15% loss, replies that stop after 400 to 9,000 bytes, an outage after the reply, and two key rotations | Every list was complete. Each refused sign-in succeeded by itself |
 | Rollbacks | Before `invisible`, a removal, a block and a call policy. In place, as a copy, twice, of one file, and with a new login. With the directory, with a slow one, and without. Random sequences of these | One leak |
-| Erasure | Takeover, sign-out, suspension, deletion and reset, each on a running, a stopped and a frozen device. Refused sign-ins, kills in mid command, an unreadable `session`, a missed rotation and a minimum version | One leak. No device that could resume lost its lists |
+| Erasure | Takeover, sign-out, suspension, deletion and reset, each on a running, a stopped and a frozen device. Refused sign-ins, kills in mid command, an unreadable `session`, a missed rotation, a minimum version and a `restore` | One leak. No device that could resume lost its lists |
 | A late link | Down, without an address, or silent, for 0.3 to 45 s; with and without the directory | Callable within 0.5 s in each timed case |
-| Files of 0.1, ff51f76 and 0.2 | Replicas and peers killed six times in their first start; then a resume, a password sign-in or a takeover | Lists, blocks and `invisible` were kept |
+| Files of 0.1, ff51f76 and 0.2 | Replicas and peers killed six times in their first start; then a resume, a password sign-in or a takeover. The `-changed` and `-rotation` fixtures too | Lists, blocks and `invisible` were kept |
 | Two logins | 79 pairs, 0 to 3 s apart, with delay, loss, duplicates or an outage | Never two sessions. The older won only within its round trip |
 
 ## Finds
@@ -50,4 +50,4 @@ The test is `ExpectedFailureChoiceThatOnlyTheWitnessesHaveHoldsAfterTheOutage`.
 
 ## Not tried
 
-Full or slow disks, power loss, `restore` and `recover`, tokens, proxies, witnesses that change, and the `-changed` and `-rotation` fixtures.
+Full or slow disks, power loss, `recover`, sign-ins by token, proxies, and witnesses that change.
