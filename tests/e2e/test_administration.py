@@ -157,7 +157,9 @@ def test_number_with_a_leading_zero_is_decimal(admin: Admin) -> None:
 
 def test_record_number_out_of_range_names_the_integer_range(admin: Admin) -> None:
     result = admin.run_program("read-audit-log", "--from", "0")
-    assert result.returncode == 2 and "not in range 1 to " in result.stderr
+    assert result.returncode == 2
+    # CLI11 has two wordings, by its version.
+    assert re.search(rf"not in range (1 to |\[1 - ){2**63 - 1}\b", result.stderr), result.stderr
 
 
 def test_banned_supernode_stops_serving(network: Network, admin: Admin) -> None:

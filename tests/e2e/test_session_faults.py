@@ -31,6 +31,8 @@ class WallClock:
         monkeypatch.setenv("FAKETIME_NO_CACHE", "1")
         monkeypatch.setenv("FAKETIME_DONT_FAKE_MONOTONIC", "1")
         monkeypatch.setenv("FAKETIME_FORCE_MONOTONIC_FIX", "0")
+        # A step changes no file's timestamps. A changed birth time would look like a copied state.
+        monkeypatch.setenv("NO_FAKE_STAT", "1")
         self.set_offset(0)
 
     def set_offset(self, seconds: int) -> None:
