@@ -106,3 +106,10 @@ the wait. The state now first names a replica whose store does not open (`StoreT
 in an outage. And 14 witnesses that lost only their witness files resumed without a password, so they did not count as erased, and a takeover was still blocked after 75 s.
 
 Not tried: a real sound device, a real power loss, and the supervisor's TLS server.
+
+## After the last fix
+
+Both were repeated on 57c6b696, whose programs are those of 0.3.
+
+- The audit found no violation with the fresh seeds 4404 at four replicas and 4406 at six. They judged 3,478 grants and 1,234 rings, and 310 calls that had to ring without the directory.
+- Of the 140 scripts, the same 135 hold.

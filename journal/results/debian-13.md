@@ -40,3 +40,15 @@ The cost in CPU time was not measured. OpenSSL now does for incoming connections
 |---|---|
 | 2,566 unit tests | Two failed. One was [a fault of the low rate](../decisions/low-rate.md#the-encoder-kept-its-bandwidth) that libopus 1.5 exposed, and the other failed on Debian 12 too |
 | The first 393 end-to-end tests | One failed: in `test_restore_of_the_old_program_raises_the_epochs[0.2]`, a new peer printed nothing for 5 s, at a load of about 80. Not traced |
+
+## The script's first complete run
+
+On 71c0e920, beside another run of all tests. **It exited with 2**: all 2,809 unit tests, the simulations and the six upgrade cases passed, and 580 of the 584 end-to-end tests that are expected to.
+
+| Failure | Cause |
+|---|---|
+| Both cases of `test_wall_clock_step_affects_no_sign_in_back_off_or_expiry` | The test's. This libfaketime also shifts the times that `statx` returns, so the state directory looked like a copy. It now leaves file times alone |
+| `test_record_number_out_of_range_names_the_integer_range` | The test's: CLI11 words the message differently |
+| `test_examples_sign_in_call_with_audio_and_resume` lost its last tone | Not traced. The load was near 100, and a stall of the example by about a second would do it. It then passed 11 times on Debian 12 at that load |
+
+All four then passed in that root. The whole script was not repeated.
