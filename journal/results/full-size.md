@@ -116,4 +116,9 @@ The medians are 1.4 to 3.4 times their limits. The gain is that of the speed wor
 | Round trips of a stranger's call | 1.6 times the limit at the median |
 | The test machines | Shared hosts withhold up to 71% of a machine for tens of seconds |
 
-The run and its rehearsal took 508 core-hours.
+## A million clients
+
+I started the whole of `million-outage` on 32 cores, on bca87f45, and stopped it near the end of its warm-up: at 2.35 s for each simulated second it would have ended too late to be recorded. Its estimate had been 23 to 35 minutes.
+[The manual](../../docs/scale.md#a-million-clients) has the shorter form that I ran instead. So the largest network that finishes in an hour was not simulated.
+
+The run of 300,000 and its rehearsal took 508 core-hours, [the directory's](../decisions/large-directory.md) 73, and this simulation 14.
