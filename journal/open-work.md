@@ -47,7 +47,8 @@ Simulated, one seed each unless an entry above says otherwise.
 - `real-morning` met its time to callable and its directory amplification in [one run](decisions/start-cost.md#hint-updates), and missed `audio_gap_p99` with 3.0 s. Not traced.
 - `pool-loss` with seed 101 missed `audio_gap_p99` with 2.05 s, and met it on later code, without a fix. [The latest runs](decisions/sign-in-waves.md#runs) miss `real-morning`'s amplification with 1.53, and `slow-replica-links`' target.
 - `sharp-storm`, `redial-morning`, `cascade` and `cold-start` (10,000 clients) and `flaky-pool` (5,000) met their targets for failed calls. `retry-flood` kept its amplification at a fifth of its size.
-- **Not run on this code:** `real-morning` and `pool-loss` on real processes.
+- On real processes, `real-morning` with seed 7301 kept every promise and failed no call. It missed the time to callable (3.31 s), the audio gap (2.48 s) and the amplification (1.56).
+- **Not run on this code:** `pool-loss` on real processes, and the last two steps of [the installation check](results/installation-check.md).
 
 ## Outside tests
 
