@@ -18,6 +18,10 @@ add_compile_options("$<$<CXX_COMPILER_ID:GNU>:-Wno-restrict;-Wno-maybe-uninitial
 # Clang reports a deprecated call inside std::stable_sort of libstdc++ 12.
 add_compile_options($<$<CXX_COMPILER_ID:Clang>:-Wno-deprecated-declarations>)
 
+# An empty optional or an index out of range aborts at its cause. The programs have the checks too,
+# because the simulations and end-to-end tests run them.
+add_compile_definitions(_GLIBCXX_ASSERTIONS)
+
 option(BUILD_TESTING "Build the tests" ON)
 
 include(cmake/dependencies.cmake)
