@@ -2,6 +2,7 @@
 
 #include "base/enum_names.hpp"
 #include "base/ids.hpp"
+#include "link/oversized_payloads.hpp"
 #include "monitoring/metric_list.hpp"
 
 namespace cedarline::client {
@@ -77,6 +78,7 @@ std::string format_metrics(const MetricsSnapshot& snapshot) {
   for (const auto& [reason, count] : {std::pair("malformed", status.malformed_datagram_count),
                                       {"unauthenticated", status.unauthenticated_datagram_count},
                                       {"uplink_full", service.shed_datagram_count},
+                                      {"oversized", link::oversized_payload_count.load()},
                                       {"send_failed", snapshot.transport.dropped_send_count}}) {
     list.add_counter("dropped_datagrams", "Datagrams dropped on arrival or departure.", count);
     list.add_label("reason", reason);

@@ -28,6 +28,10 @@ Result<json> parse_json_object(std::string_view line) try {
           "an object inside a value" +
           (key_count == 0 ? "" : fmt::format(" of {:.64}", last_key.dump(-1, ' ', true))));
     }
+    // Copying, comparing and printing a value are recursive.
+    if (event == json::parse_event_t::array_start && depth >= json_depth_max) {
+      throw InputError(fmt::format("arrays nested over {} levels deep", json_depth_max));
+    }
     if (event == json::parse_event_t::key && depth == 1) {
       ++key_count;
       last_key = value;

@@ -372,6 +372,10 @@ void Connections::handle_initiator_datagram(TimePoint now, const Endpoint& sourc
 
 void Connections::handle_cookie(TimePoint now, const Endpoint& source, Link& link,
                                 wire::Reader& reader) {
+  // It has waited in the socket during a pause, and may have expired. The next send asks again.
+  if (now - link.initiator.send_time >= link_cookie_period) {
+    return;
+  }
   link.initiator.cookie = reader.read<std::uint64_t>();
   const auto remote_key = reader.read<crypto::PublicKey>();
   if (!reader.is_complete() || !derive_keys(link, link.initiator.cookie, remote_key)) {

@@ -61,9 +61,7 @@ void LinkTable::start_transmission(TimePoint now, Transmission transmission) {
 
 void LinkTable::send_transmission(TimePoint now, std::uint32_t request_id) {
   Transmission& transmission = *transmissions_.at(request_id);
-  Link* link = transmission.payload.size() <= payload_size_max
-                   ? connections_.find_link(transmission.link)
-                   : nullptr;
+  Link* link = connections_.find_link(transmission.link);
   timers_.erase({transmission.timer, request_id});
   transmission.timer =
       link == nullptr ? transmission.deadline
@@ -217,7 +215,8 @@ void LinkTable::handle_timeout(TimePoint now) {
 }
 
 void LinkTable::handle_link_writable(TimePoint now, Link& link) {
-  while (true) {
+  // A send that starts another handshake queues its transmission again.
+  while (link.state == Link::State::opening || link.state == Link::State::established) {
     const auto entry = awaiting_handshake_->lower_bound({link.id, 0});
     if (entry == awaiting_handshake_->end() || entry->first != link.id) {
       return;

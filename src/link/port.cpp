@@ -2,12 +2,22 @@
 
 #include "base/check.hpp"
 #include "link/link_table.hpp"
+#include "link/oversized_payloads.hpp"
 
 namespace cedarline::link {
 namespace {
 
 constexpr Duration queued_message_timeout = 3s;
 constexpr std::ptrdiff_t queued_messages_max = 32;
+
+/// Returns whether a link can carry `payload`, and counts it if not.
+bool check_payload_size(ByteView payload) {
+  if (payload.size() > payload_size_max) {
+    ++oversized_payload_count;
+    return false;
+  }
+  return true;
+}
 
 }  // namespace
 
@@ -31,7 +41,7 @@ LinkId Port::connect(TimePoint now, const Address& address) {
 void Port::send_message(TimePoint now, LinkId link, Channel destination, ByteView payload,
                         TimePoint deadline) {
   Link* state = table_.connections_.find_link(link);
-  if (state == nullptr || payload.size() > payload_size_max) {
+  if (!check_payload_size(payload) || state == nullptr) {
     return;
   }
   if (table_.connections_.prepare_to_send(now, *state)) {
@@ -52,7 +62,7 @@ void Port::send_message(TimePoint now, LinkId link, Channel destination, ByteVie
 void Port::send_request(TimePoint now, LinkId link, Channel destination, ByteView payload,
                         Duration timeout, ResponseCallback callback, ByteView preview) {
   CEDARLINE_CHECK(preview.size() <= preview_size_max);
-  table_.start_transmission(now, {.link = link,
+  table_.start_transmission(now, {.link = check_payload_size(payload) ? link : LinkId{},
                                   .source = channel_,
                                   .destination = destination,
                                   .is_request = true,
@@ -64,7 +74,7 @@ void Port::send_request(TimePoint now, LinkId link, Channel destination, ByteVie
 
 void Port::send_response(TimePoint now, const RequestHandle& request, ByteView payload) {
   Link* link = table_.connections_.find_link(request.link);
-  if (link == nullptr || payload.size() > payload_size_max ||
+  if (!check_payload_size(payload) || link == nullptr ||
       !table_.connections_.prepare_to_send(now, *link)) {
     return;
   }

@@ -102,6 +102,14 @@ TEST(JsonProtocol, StopsAtTheFirstNestedObject) {
   expect_refusal(R"({"id":1,"a":{},"b":{}})", "1", "an object inside a value");
 }
 
+TEST(JsonProtocol, RefusesDeeplyNestedArraysUnderEveryKey) {
+  const std::string array = std::string(200'000, '[') + std::string(200'000, ']');
+  for (const std::string key : {R"("command":)", R"("command":"call","call_id":)",
+                                R"("command":"call","user":)", R"("command":"call","extra":)"}) {
+    expect_refusal(R"({"id":1,)" + key + array + "}", "1", "nested over 16 levels");
+  }
+}
+
 TEST(JsonProtocol, FormatsRepliesAndEvents) {
   EXPECT_EQ(format_json_reply("1", CommandKind::sign_in, {.epoch = Epoch{2}}),
             R"({"id":1,"ok":true,"epoch":2})");

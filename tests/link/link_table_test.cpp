@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "link/oversized_payloads.hpp"
 #include "support/test_network.hpp"
 #include "support/tickets.hpp"
 
@@ -177,6 +178,25 @@ TEST_F(LinkTest, OversizedPayloadIsDropped) {
   EXPECT_FALSE(exchange_request(oversized));
   EXPECT_TRUE(server->payloads.empty());
   EXPECT_TRUE(exchange_request(oversized.substr(1)));
+  EXPECT_EQ(oversized_payload_count.exchange(0), 3);
+}
+
+// The cookie has waited in the socket, and is read before any timer runs.
+TEST_F(LinkTest, PauseOfAnyLengthDuringAHandshakeEndsInAWorkingLink) {
+  for (Duration pause = 500ms; pause < 2min; pause += 500ms) {
+    network.run_for(10min);
+    client.table.handle_timeout(network.now);
+    packets.clear();
+    capture_packets();
+    client.port.send_request(network.now, client.port.connect(network.now, server_address),
+                             server_channel, {}, 3s, {});
+    client_host.node = nullptr;
+    network.run_for(pause);
+    client_host.node = &client.table;
+    const Packet cookie = packets.at(1);
+    client.table.handle_datagram(network.now, {server_address, Protocol::udp}, cookie.datagram);
+    ASSERT_TRUE(exchange_request("after the pause")) << pause / 1ms << " ms";
+  }
 }
 
 TEST_F(LinkTest, FirstRequestTakesTwoRoundTripsAndNamesTheSession) {

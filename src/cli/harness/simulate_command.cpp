@@ -14,6 +14,7 @@
 #include "harness/report/evaluation.hpp"
 #include "harness/simulator/fault_search.hpp"
 #include "harness/simulator/simulation.hpp"
+#include "link/oversized_payloads.hpp"
 #include "runtime/files.hpp"
 #include "runtime/termination_signal.hpp"
 
@@ -126,6 +127,15 @@ int simulate_scenario(const harness::Scenario& scenario, const SimulateArguments
   return evaluation.write_reports(std::cout);
 }
 
+/// Returns the exit status. Every simulated peer is unmodified, so such a payload is a bug.
+int report_oversized_payloads() {
+  const std::uint64_t count = link::oversized_payload_count;
+  if (count > 0) {
+    std::cout << fmt::format("FAILED: {} messages were too large for their link\n", count);
+  }
+  return count > 0 ? 1 : 0;
+}
+
 int run_simulate_command(const SimulateArguments& arguments) {
   const harness::Scenario scenario = arguments.scenario.load_scenario();
   if (arguments.schedule_count == 0) {
@@ -186,7 +196,10 @@ void add_simulate_command(CLI::App& app) {
       "The end of the warm-up in which no client starts: at most half of it, and by default 45s")
       ->excludes(random_faults);
   add_compare_option(command, arguments->comparison)->excludes(random_faults);
-  command.callback([arguments] { exit_on_failure(run_simulate_command(*arguments)); });
+  command.callback([arguments] {
+    const int exit_status = run_simulate_command(*arguments);
+    exit_on_failure(std::max(exit_status, report_oversized_payloads()));
+  });
 }
 
 }  // namespace cedarline::cli

@@ -19,7 +19,13 @@ void ReplySender::send_message(const Requester& requester,
                                const google::protobuf::MessageLite& message) {
   wire::Writer plaintext;
   write_reply_status(plaintext, std::nullopt);
-  wire::write_message(plaintext, message);
+  const std::size_t size = message.ByteSizeLong();
+  // An overflow of the writer would abort each replica at which the client retries.
+  if (plaintext.size() + size > reply_plaintext_size_max) {
+    ++statistics_.drops.malformed;
+    return;
+  }
+  message.SerializeWithCachedSizesToArray(plaintext.extend(size).data());
   send_reply(requester, plaintext.get_view());
 }
 

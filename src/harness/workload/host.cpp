@@ -9,6 +9,9 @@
 namespace cedarline::harness {
 namespace {
 
+/// What Linux's default receive buffer of 208 KiB holds of small datagrams.
+constexpr std::size_t buffered_packets_max = 256;
+
 /// What an init system grants between SIGTERM and SIGKILL.
 constexpr Duration shutdown_timeout = 30s;
 /// The supernodes among this many consecutive hosts have one arbiter, which hits a share of them
@@ -121,6 +124,8 @@ void Host::handle_packet(TimePoint now, MappingId mapping, const Endpoint& sourc
     device_.set_time(now);
     device_.handle_packet(mapping, source, datagram);
     finish_input();
+  } else if (is_running() && buffered_packets_->size() < buffered_packets_max) {
+    buffered_packets_.get_mutable().push_back({mapping, source, to_bytes(datagram)});
   }
 }
 
@@ -309,6 +314,7 @@ void Host::finish_stop() {
   }
   device_.destroy_peer();
   agent_.reset();
+  buffered_packets_.reset();
   resume_time_ = no_deadline;
   shutdown_deadline_ = no_deadline;
 }
@@ -326,6 +332,12 @@ void Host::resume_peer() {
   resume_time_ = no_deadline;
   device_.add_record(record::FreezeChanged{false});
   agent_->handle_resume();
+  // An event loop reads its sockets before it runs its timers.
+  const std::vector<BufferedPacket> packets = *buffered_packets_;
+  buffered_packets_.reset();
+  for (const BufferedPacket& packet : packets) {
+    handle_packet(device_.get_time(), packet.mapping, packet.source, packet.datagram);
+  }
 }
 
 record::ImpairmentChanged Host::set_impairment(const Impairment& impairment) {

@@ -14,6 +14,7 @@
 #include <memory>
 #include <optional>
 
+#include "base/lazy.hpp"
 #include "harness/workload/agent.hpp"
 #include "harness/workload/schedule.hpp"
 
@@ -54,6 +55,12 @@ class Host {
   const HostState& get_state() const { return device_.get_state(); }
 
  private:
+  struct BufferedPacket {
+    MappingId mapping;
+    Endpoint source;
+    Bytes datagram;
+  };
+
   bool is_frozen() const { return resume_time_ != no_deadline; }
   bool is_shutting_down() const { return shutdown_deadline_ != no_deadline; }
   /// The peer runs, and its user can act.
@@ -81,6 +88,8 @@ class Host {
   TimePoint next_action_time_ = no_deadline;
   TimePoint resume_time_ = no_deadline;
   TimePoint shutdown_deadline_ = no_deadline;
+  /// What has arrived during the freeze, as in a socket's receive buffer.
+  Lazy<std::vector<BufferedPacket>> buffered_packets_;
   /// The VictimQuery messages answered, by event.
   std::unique_ptr<std::map<std::uint32_t, std::uint32_t>> victim_query_counts_;
   /// Phase::warm_up stands for the measured period too.

@@ -485,16 +485,19 @@ TimePoint Attachments::search_supernodes(TimePoint now) {
     if (search_time > now) {
       return search_time;
     }
-    if (!try_free_entry(now)) {
+    // After a sign-in the cache starts with the location hint, which the directory has spread.
+    const std::optional<Address> first = cache_.select_supernode(now, held, false);
+    const bool is_hinted = first &&
+                           (published_.empty() || entries_.count_locatable_entries(now) == 0) &&
+                           std::ranges::count(entries_.location_hint, *first) > 0;
+    // The selection comes first, because a freed entry can evict the only due one from the cache.
+    const std::optional<Address> address =
+        is_hinted ? first : cache_.select_supernode(now, held, true);
+    if (!address || !try_free_entry(now)) {
       break;
     }
-    // After a sign-in the cache starts with the location hint, which the directory has spread.
-    const Address first = *cache_.select_supernode(now, held, false);
-    const bool is_hinted = (published_.empty() || entries_.count_locatable_entries(now) == 0) &&
-                           std::ranges::count(entries_.location_hint, first) > 0;
-    entries_.add_entry({.address = is_hinted ? first : *cache_.select_supernode(now, held, true),
-                        .is_primary_requested = is_for_primary,
-                        .keepalive_time = now});
+    entries_.add_entry(
+        {.address = *address, .is_primary_requested = is_for_primary, .keepalive_time = now});
     next_search_time_ = now + draw_search_delay();
   }
   return no_deadline;

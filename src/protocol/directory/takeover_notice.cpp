@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "link/port.hpp"
 #include "protocol/directory/datagram_type.hpp"
 #include "wire/protobuf.hpp"
 
@@ -13,6 +14,8 @@ constexpr std::size_t body_size_max = sizeof(UserId) + notice_sessions_max * not
 static_assert(wire::header_size + 2 * sizeof(std::uint64_t) + sizeof(crypto::Signature) +
                   body_size_max <=
               datagram_size_max);
+static_assert(sizeof(crypto::Signature) + body_size_max <= link::payload_size_max,
+              "a supernode passes a notice on");
 
 wire::Writer encode_signed_message(ByteView body) {
   wire::Writer message;

@@ -12,7 +12,7 @@
 
 namespace cedarline::directory {
 
-inline constexpr std::size_t notice_sessions_max = 54;
+inline constexpr std::size_t notice_sessions_max = 53;
 /// How long a replica repeats an unacknowledged notice, and a supernode keeps an undelivered one.
 inline constexpr Duration notice_lifetime = 60s;
 /// Each end of a call validates both sessions at least this often.

@@ -31,6 +31,26 @@ struct PoolLossTest : testing::Test, test::AttachmentNetwork {
   }
 };
 
+// With a full cache, the entry that a new attempt frees can evict the only due supernode.
+TEST_F(PoolLossTest, ClientsWithFullCachesAttachAgainAfterSilences) {
+  add_supernodes(40);
+  add_stable_peers(20);
+  const Machines clients = add_clients(100);
+  network.run_for(2min);
+  for (Duration silence = 7s; silence <= 12s; silence += 1s) {
+    bool has_sent_to_no_address = false;
+    network.filter = [&](const test::Packet& packet) {
+      has_sent_to_no_address |= packet.destination.address == Address{};
+      return packet.destination.address < clients.front()->host.address;
+    };
+    network.run_for(silence);
+    network.filter = nullptr;
+    network.run_for(20s);
+    EXPECT_FALSE(has_sent_to_no_address);
+    EXPECT_EQ(count_peers_without_primary(), 0);
+  }
+}
+
 struct ReplacedPoolTest : PoolLossTest, testing::WithParamInterface<int> {};
 
 TEST_P(ReplacedPoolTest, ClientsOfASmallPoolFindANewSupernodeWithin5Seconds) {

@@ -17,6 +17,14 @@ std::optional<directory::NoticeDatagram> parse_notice(const Packet& packet) {
   return directory::parse_notice_datagram(packet.datagram);
 }
 
+TEST(TakeoverNoticeSizeTest, FullBatchFitsOnALink) {
+  const crypto::Suite& suite = crypto::get_sodium_suite();
+  const directory::TakeoverNotice notice{
+      .sessions = std::vector<directory::NewSession>(directory::notice_sessions_max)};
+  EXPECT_LE(sign_notice(suite, suite.derive_signing_keys({1}), notice).size(),
+            link::payload_size_max);
+}
+
 class TakeoverNoticeTest : public testing::Test, public DirectoryWorld {
  protected:
   TakeoverNoticeTest() {
