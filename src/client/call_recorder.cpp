@@ -20,8 +20,15 @@ void CallRecorder::Record::add_step(TimePoint now, std::string_view name) {
   append_bounded(report.steps, {std::string(name), to_milliseconds(now - start_time)});
 }
 
+void CallRecorder::set_owner(const std::string& user) {
+  if (!user.empty() && std::exchange(owner_, user) != user) {
+    erase_reports();
+  }
+}
+
 CallRecorder::Record& CallRecorder::add_record(CallId call_id, std::string user,
                                                TimePoint start_time, const Origin& origin) {
+  set_owner(origin.local_user);
   if (records_.size() == reports_max) {
     records_.pop_back();
   }
@@ -29,7 +36,6 @@ CallRecorder::Record& CallRecorder::add_record(CallId call_id, std::string user,
                                                         origin.wall_clock_offset);
   return records_.emplace_front(
       Record{.report = {.call_id = call_id, .user = std::move(user), .start_time = wall_time},
-             .local_user = origin.local_user,
              .dialled_id = call_id,
              .start_time = start_time});
 }
@@ -76,6 +82,9 @@ void CallRecorder::handle_ring(const Event& event, const Origin& origin) {
 }
 
 void CallRecorder::handle_event(const Event& event) {
+  if (event.kind == EventKind::signed_in) {
+    set_owner(event.user);
+  }
   Record* record = find_open_record(event.call_id);
   if (record == nullptr) {
     return;
@@ -137,7 +146,7 @@ void CallRecorder::handle_audio(TimePoint now, CallId call_id) {
 Reply CallRecorder::get_report(CallId call_id, const Status& status) const {
   const auto match = std::ranges::find_if(records_, [&](const Record& record) {
     return (record.report.call_id == call_id || record.dialled_id == call_id) &&
-           (record.local_user == status.user || record.local_user.empty() || status.user.empty());
+           (status.user == owner_ || status.user.empty());
   });
   if (match == records_.end()) {
     return {.error = Error{ErrorCode::unknown_call,

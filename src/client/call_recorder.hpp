@@ -13,7 +13,8 @@ inline bool is_dial_refusal(const Error& error) {
 }
 
 /// Builds the reports of the latest calls from a peer's replies, events and traces. A report exists
-/// from the reply to the dial, or from the ring, so a caller that never rings leaves none.
+/// from the reply to the dial, or from the ring, so a caller that never rings leaves none. All
+/// reports are those of one user, the owner.
 class CallRecorder {
  public:
   static constexpr std::size_t reports_max = 20;
@@ -22,11 +23,14 @@ class CallRecorder {
 
   /// What a report takes from the client at its start.
   struct Origin {
-    /// The device's user, if it has one. No other user gets the report.
+    /// The device's user, who becomes the owner, or "" if it has none.
     std::string local_user;
     /// The wall clock minus the boot clock.
     Duration wall_clock_offset{};
   };
+
+  /// Erases the reports if `user` is not their owner. Does nothing for "".
+  void set_owner(const std::string& user);
 
   /// `dial` is a `call` command with a call_id.
   void handle_dial_reply(TimePoint now, const Command& dial, TimePoint dial_time,
@@ -50,7 +54,6 @@ class CallRecorder {
  private:
   struct Record {
     CallReport report;
-    std::string local_user;
     /// It differs from the report's id if two users have dialled each other.
     CallId dialled_id{};
     TimePoint start_time;
@@ -69,6 +72,8 @@ class CallRecorder {
   Record& add_record(CallId call_id, std::string user, TimePoint start_time, const Origin& origin);
   Record* find_open_record(CallId call_id);
 
+  /// It outlasts a takeover, whose effect on a call the user may want to look up.
+  std::string owner_;
   /// The newest is first.
   std::deque<Record> records_;
   /// Of the dial that has no reply yet.

@@ -8,6 +8,7 @@
 #include "client/listen_port.hpp"
 #include "config/network_file.hpp"
 #include "config/values.hpp"
+#include "crypto/user_name.hpp"
 #include "peer/call/call_id.hpp"
 
 namespace cedarline {
@@ -260,6 +261,8 @@ Client::Runner::ReplyCallback Client::Runner::record_reply(const Command& comman
                                                            TimePoint submission_time,
                                                            ReplyCallback callback) {
   if (command.kind == CommandKind::call) {
+    // A takeover erases the user's name before the dial's reply.
+    recorder_.set_owner(peer_.get_status().user);
     return [=, this](const Reply& reply) {
       recorder_.handle_dial_reply(runtime::read_boot_clock(), command, submission_time, reply,
                                   get_call_origin());
@@ -268,6 +271,10 @@ Client::Runner::ReplyCallback Client::Runner::record_reply(const Command& comman
   }
   if (command.kind == CommandKind::sign_in) {
     sign_in_time_ = submission_time;
+    // On a device without a user, even a refused sign-in shows that somebody else uses it.
+    if (peer_.get_status().user.empty()) {
+      recorder_.set_owner(crypto::normalize_user_name(command.user).value_or(""));
+    }
   }
   if (command.kind == CommandKind::sign_out || command.kind == CommandKind::delete_account) {
     return [=, this](const Reply& reply) {
@@ -376,11 +383,12 @@ void Client::Runner::start_audio(CallId call_id) {
 void Client::Runner::track_call(const Event& event) {
   if (event.kind == EventKind::ringing) {
     recorder_.handle_ring(event, get_call_origin());
-  } else if (event.kind == EventKind::signed_in && peer_.is_user_name_reused()) {
-    // The earlier reports under this name may be those of the deleted account.
-    recorder_.erase_reports(sign_in_time_);
   } else {
     recorder_.handle_event(event);
+  }
+  if (event.kind == EventKind::signed_in && peer_.is_user_name_reused()) {
+    // The earlier reports under this name may be those of the deleted account.
+    recorder_.erase_reports(sign_in_time_);
   }
   if (event.kind == EventKind::call_connected) {
     start_audio(event.call_id);

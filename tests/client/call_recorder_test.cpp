@@ -122,6 +122,20 @@ TEST_F(CallRecorderTest, CrossedDialHasOneReportUnderBothIds) {
   EXPECT_EQ(get_report(CallId{8}).call_report.call_id, call_id);
 }
 
+TEST_F(CallRecorderTest, NextUserGetsNoReportOfADialThatATakeoverEnded) {
+  recorder.set_owner("ann");
+  recorder.handle_dial_reply(start_time, {.kind = CommandKind::call, .call_id = call_id},
+                             start_time, {.error = Error{ErrorCode::superseded}}, {});
+  EXPECT_FALSE(recorder.get_report(call_id, {}).error);
+  EXPECT_TRUE(recorder.get_report(call_id, {.user = "eve"}).error);
+}
+
+TEST_F(CallRecorderTest, NextUserGetsNoReportAfterItsOwnSessionHasEnded) {
+  finish_dial(1s, {.error = Error{ErrorCode::busy}});
+  recorder.handle_event({.kind = EventKind::signed_in, .user = "eve"});
+  EXPECT_TRUE(recorder.get_report(call_id, {}).error);
+}
+
 TEST_F(CallRecorderTest, NextUserOfTheDeviceGetsNoReport) {
   finish_dial(1s, {.error = Error{ErrorCode::busy}});
   EXPECT_EQ(recorder.get_report(call_id, {.user = "eve"}).error.value().code,
