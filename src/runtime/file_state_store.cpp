@@ -5,6 +5,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/constants.hpp"
+#include "overlay/state_scope.hpp"
 #include "runtime/clock.hpp"
 #include "runtime/state_identity.hpp"
 
@@ -35,6 +36,26 @@ std::string encode_file(ByteView record) {
 /// A record that cannot be recomputed is always synced.
 bool is_essential(StateKey key) { return key == StateKey::session || key == StateKey::presence; }
 
+/// After a failed write, such a file may hold data that the user expects to be erased.
+bool is_user_cache(StateKey key) {
+  return !is_essential(key) && overlay::get_scope(key) != overlay::StateScope::device;
+}
+
+void remove_temporary_file(const std::filesystem::path& path) {
+  if (const std::string temporary_path = get_temporary_path(path);
+      std::filesystem::is_regular_file(temporary_path)) {
+    std::filesystem::remove(temporary_path);
+  }
+}
+
+// On a read-only file system, the removal of an absent file fails too.
+void remove_record_files(const std::filesystem::path& path) {
+  if (std::filesystem::exists(std::filesystem::symlink_status(path))) {
+    std::filesystem::remove(path);
+  }
+  remove_temporary_file(path);
+}
+
 /// The essential records come first, so that a stream of other writes does not delay them.
 constexpr std::array<StateKey, overlay::state_key_count> write_order{
     StateKey::session,        StateKey::presence,      StateKey::witness,
@@ -63,7 +84,13 @@ FileStateStore::FileStateStore(const std::filesystem::path& directory, WarningCa
       identity_(read_state_identity(directory)),
       on_warning_(std::move(on_warning)),
       on_progress_(std::move(on_progress)),
-      writer_([this](const std::stop_token& stop_token) { write_pending_records(stop_token); }) {}
+      writer_([this](const std::stop_token& stop_token) { write_pending_records(stop_token); }) {
+  std::unique_lock lock(mutex_);
+  // After a failure, the record's next write or erasure removes the file.
+  for (const StateKey key : write_order) {
+    try_unlocked(lock, [&] { remove_temporary_file(get_path(key)); });
+  }
+}
 
 std::filesystem::path FileStateStore::get_path(StateKey key) const {
   return directory_ / file_names[to_underlying(key)];
@@ -79,7 +106,7 @@ std::optional<Bytes> FileStateStore::load_record(StateKey key) {
   {
     const std::scoped_lock lock(mutex_);
     const Slot& slot = slots_[to_underlying(key)];
-    if (slot.is_pending() &&
+    if ((slot.is_pending() || slot.needs_retry()) &&
         (key != StateKey::presence || slot.renamed_count == slot.requested_count)) {
       return slot.record == Bytes() ? std::nullopt : slot.record;
     }
@@ -157,6 +184,8 @@ Result<> FileStateStore::end_write(const Write& write) {
 
 bool FileStateStore::finish_writes(TimePoint deadline) {
   std::unique_lock lock(mutex_);
+  is_finishing_ = true;
+  queue_retries();
   is_abandoned_ = !slot_changed_.wait_for(lock, deadline - read_boot_clock(), [this] {
     return std::ranges::none_of(slots_, &Slot::is_pending);
   });
@@ -181,29 +210,64 @@ void FileStateStore::queue_write(StateKey key, ByteView record, bool is_durable,
                                  TimePoint deadline) {
   Slot& slot = slots_[to_underlying(key)];
   slot.deadline = deadline;
-  if (!slot.record || !std::ranges::equal(*slot.record, record) ||
+  if (!slot.record || !std::ranges::equal(*slot.record, record) || slot.needs_retry() ||
       (is_durable && !slot.is_durable)) {
     slot.record = to_bytes(record);
     slot.is_durable |= is_durable;
+    slot.needs_removal |= record.empty() && is_user_cache(key);
     ++slot.requested_count;
     slot_changed_.notify_all();
   }
 }
 
+void FileStateStore::queue_retries() {
+  retry_time_ = no_deadline;
+  for (Slot& slot : slots_) {
+    slot.requested_count += slot.needs_retry() ? 1 : 0;
+  }
+  slot_changed_.notify_all();
+}
+
+bool FileStateStore::wait_for_pending_record(const std::stop_token& stop_token,
+                                             std::unique_lock<std::mutex>& lock) {
+  const auto has_pending_record = [this] { return std::ranges::any_of(slots_, &Slot::is_pending); };
+  while (true) {
+    const bool is_stopping = stop_token.stop_requested();
+    if (!is_finishing_ && (is_stopping || read_boot_clock() >= retry_time_)) {
+      is_finishing_ = is_stopping;
+      queue_retries();
+    }
+    if (has_pending_record() || is_stopping) {
+      return has_pending_record();
+    }
+    if (is_finishing_ || retry_time_ == no_deadline) {
+      slot_changed_.wait(lock, stop_token, has_pending_record);
+    } else {
+      slot_changed_.wait_for(lock, stop_token, retry_time_ - read_boot_clock(), has_pending_record);
+    }
+  }
+}
+
 void FileStateStore::write_pending_records(const std::stop_token& stop_token) {
   std::unique_lock lock(mutex_);
-  while (slot_changed_.wait(lock, stop_token,
-                            [this] { return std::ranges::any_of(slots_, &Slot::is_pending); })) {
+  while (wait_for_pending_record(stop_token, lock)) {
     const StateKey key = *std::ranges::find_if(
         write_order, [this](StateKey key) { return slots_[to_underlying(key)].is_pending(); });
     Slot& slot = slots_[to_underlying(key)];
     const std::uint64_t count = slot.requested_count;
+    const bool had_failed = slot.has_failed;
     slot.has_failed = !write_record(key, lock);
     if (is_abandoned_) {
       return;
     }
     slot.finished_count = count;
-    if (!slot.is_pending() && (slot.has_failed || !is_essential(key))) {
+    if (slot.has_failed && is_user_cache(key)) {
+      retry_time_ = std::min(retry_time_, read_boot_clock() + retry_interval);
+      if (!had_failed) {
+        report_warning(get_path(key).string() +
+                       " could not be written or erased; the peer retries while it runs");
+      }
+    } else if (!slot.is_pending() && (slot.has_failed || !is_essential(key))) {
       slot.record.reset();
     }
     slot_changed_.notify_all();
@@ -222,6 +286,11 @@ bool FileStateStore::write_record(StateKey key, std::unique_lock<std::mutex>& lo
   const bool is_staged = is_presence && std::exchange(staged_presence_, std::nullopt) == record;
   const std::filesystem::path path = get_path(key);
   const TimePoint start_time = read_boot_clock();
+  if (std::exchange(slot.needs_removal, false) &&
+      !try_unlocked(lock, [&] { remove_record_files(path); })) {
+    slot.needs_removal = true;
+    return false;
+  }
   if (!record.empty() && !is_staged && !try_unlocked(lock, [&] {
         write_temporary_file(path, encode_file(record), {.is_durable = is_durable});
       })) {
@@ -236,7 +305,7 @@ bool FileStateStore::write_record(StateKey key, std::unique_lock<std::mutex>& lo
   const std::uint64_t previous_count = std::exchange(slot.renamed_count, count);
   const bool is_renamed = try_unlocked(lock, [&] {
     if (record.empty()) {
-      std::filesystem::remove(path);
+      remove_record_files(path);
     } else {
       rename_temporary_file(path);
     }

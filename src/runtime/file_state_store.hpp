@@ -14,7 +14,9 @@ namespace cedarline::runtime {
 
 /// A peer's state directory, with one checksummed file per record. It holds the directory's lock.
 /// A thread of its own writes the files, so that a stalled disk cannot hold the peer past a
-/// deadline. The destructor waits for the outstanding writes.
+/// deadline. A failed write or erasure of a user's cache is reported once, and repeated until it
+/// succeeds. The destructor waits for the outstanding writes, and repeats the failed ones once
+/// more.
 class FileStateStore final : public overlay::StateStore {
  public:
   using WarningCallback = std::function<void(const std::string&)>;
@@ -24,7 +26,10 @@ class FileStateStore final : public overlay::StateStore {
     std::uint64_t number = 0;
   };
 
-  /// The writer thread calls `on_progress` after each durable write.
+  static constexpr Duration retry_interval = 2s;
+
+  /// Removes the temporary files that a kill has left. The writer thread calls `on_progress` after
+  /// each durable write, and may call `on_warning`.
   explicit FileStateStore(const std::filesystem::path& directory, WarningCallback on_warning = {},
                           std::function<void()> on_progress = {});
 
@@ -54,7 +59,7 @@ class FileStateStore final : public overlay::StateStore {
  private:
   struct Slot {
     /// Set from the request until the end of the write; of the session and the presence, until a
-    /// write fails.
+    /// write fails; of a user's cache, until one succeeds.
     std::optional<Bytes> record;
     std::uint64_t requested_count = 0;
     std::uint64_t renamed_count = 0;
@@ -63,8 +68,11 @@ class FileStateStore final : public overlay::StateStore {
     TimePoint deadline = no_deadline;
     bool is_durable = false;
     bool has_failed = false;
+    /// An erasure is outstanding. It also precedes a later record, whose write may fail.
+    bool needs_removal = false;
 
     bool is_pending() const { return finished_count < requested_count; }
+    bool needs_retry() const { return has_failed && record && !is_pending(); }
   };
 
   std::filesystem::path get_path(overlay::StateKey key) const;
@@ -72,6 +80,11 @@ class FileStateStore final : public overlay::StateStore {
   void queue_write(overlay::StateKey key, ByteView record, bool is_durable, TimePoint deadline);
   /// Requires `mutex_`.
   Result<> get_result(const Write& write) const;
+  /// Requires `mutex_`.
+  void queue_retries();
+  /// Returns false when the writer is to stop.
+  bool wait_for_pending_record(const std::stop_token& stop_token,
+                               std::unique_lock<std::mutex>& lock);
   void write_pending_records(const std::stop_token& stop_token);
   /// Releases `lock` for each file operation. Returns whether the record was written.
   bool write_record(overlay::StateKey key, std::unique_lock<std::mutex>& lock);
@@ -86,6 +99,9 @@ class FileStateStore final : public overlay::StateStore {
   std::mutex mutex_;
   std::condition_variable_any slot_changed_;
   std::array<Slot, overlay::state_key_count> slots_;
+  TimePoint retry_time_ = no_deadline;
+  /// The last retries have been queued.
+  bool is_finishing_ = false;
   bool is_abandoned_ = false;
   std::jthread writer_;
 };
