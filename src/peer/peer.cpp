@@ -14,6 +14,7 @@
 #include "peer/forwarding_observer.hpp"
 #include "peer/inbox/inbox_client.hpp"
 #include "peer/network/network_updater.hpp"
+#include "peer/output_buffer.hpp"
 #include "peer/presence/presence_client.hpp"
 #include "peer/session/session.hpp"
 #include "peer/session/ticket_confirmer.hpp"
@@ -112,7 +113,40 @@ struct Peer::Components final : overlay::Listener,
   void start_command(TimePoint now, CommandId id, Command command, Duration queue_delay) override;
   void cancel_dial(TimePoint now) override { calls.cancel_dial(now); }
 
+  // The process may be killed as soon as it has reported a password sign-in. The next one must find
+  // what it needs to call without the directory.
+  void store_granted_state(TimePoint now) {
+    const auto end_list_write = output.add_write();
+    const auto end_supernode_write = output.add_write();
+    const TimePoint deadline = session.get_grant_deadline();
+    presence.commit_lists(now, deadline, end_list_write);
+    attachments.commit_supernodes(now, deadline, end_supernode_write);
+  }
+
   void handle_reply(CommandId id, const Reply& reply) override {
+    // A command that has waited for a retry of the sign-in may be due before that attempt is.
+    if (!open_sign_in) {
+      output.flush_output();
+    }
+    if (output.is_buffering()) {
+      output.add_delivery([this, id, reply] { deliver_reply(id, reply); });
+    } else {
+      deliver_reply(id, reply);
+    }
+  }
+
+  void handle_event(const Event& event) override {
+    if (event.kind == EventKind::signed_in && !session.get_session()->is_resumed) {
+      output.start_buffering();
+    }
+    if (output.is_buffering()) {
+      output.add_delivery([this, event] { deliver_event(event); });
+    } else {
+      deliver_event(event);
+    }
+  }
+
+  void deliver_reply(CommandId id, const Reply& reply) {
     if (open_deletion && open_deletion->id == id) {
       if (!reply.error) {
         presence.erase_chosen_presence(open_deletion->start_time);
@@ -120,11 +154,14 @@ struct Peer::Components final : overlay::Listener,
       }
       open_deletion.reset();
     }
+    if (open_sign_in == id) {
+      open_sign_in.reset();
+    }
     commands.handle_reply(id);
     ForwardingObserver::handle_reply(id, reply);
   }
 
-  void handle_event(const Event& event) override {
+  void deliver_event(const Event& event) {
     if (event.kind == EventKind::role_changed) {
       suite.set_slot_count(event.role == Role::client ? 0 : memoized_signatures_max);
     }
@@ -137,8 +174,12 @@ struct Peer::Components final : overlay::Listener,
       session.set_attachments(attachments.get_attachments());
     }
     visit_components([&](overlay::Component& component) { component.handle_change(now, change); });
-    // A device that cannot resume would never hear that the account has been deleted.
     using enum overlay::Change;
+    if ((change == signed_in || change == session_resumed) && output.is_buffering() &&
+        !output.has_open_writes()) {
+      store_granted_state(now);
+    }
+    // A device that cannot resume would never hear that the account has been deleted.
     if ((change == signed_out || change == superseded || change == started) &&
         session.get_user_name().empty()) {
       presence.erase_lists();
@@ -252,6 +293,8 @@ struct Peer::Components final : overlay::Listener,
   InboxClient inbox;
   TelemetryReporter telemetry;
   CommandQueue commands;
+  OutputBuffer output;
+  std::optional<CommandId> open_sign_in;
   struct OpenDeletion {
     CommandId id;
     TimePoint start_time;
@@ -278,6 +321,7 @@ void Peer::Components::start_command(TimePoint now, CommandId id, Command comman
     telemetry.handle_sign_in_command(now - queue_delay);
   }
   if (command.kind == CommandKind::sign_in) {
+    open_sign_in = id;
     presence.set_initial_presence(command.initial_presence);
   } else if (command.kind == CommandKind::delete_account) {
     open_deletion = {id, now};
@@ -325,7 +369,7 @@ void Peer::request_shutdown(TimePoint now) {
 }
 
 bool Peer::is_ready_to_exit() const {
-  bool is_ready = true;
+  bool is_ready = !components_->output.is_buffering();
   components_->visit_components([&](const overlay::Component& component) {
     is_ready = is_ready && component.is_ready_to_exit();
   });

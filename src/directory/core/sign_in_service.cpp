@@ -2,6 +2,7 @@
 
 #include "crypto/user_name.hpp"
 #include "directory/core/certificate_release.hpp"
+#include "directory/core/deletion_check.hpp"
 #include "directory/core/fence_gate.hpp"
 #include "directory/core/key_renewal.hpp"
 #include "directory/core/list_pages.hpp"
@@ -143,6 +144,10 @@ bool SignInService::handle_password_request(TimePoint now, const Requester& requ
                                             const ExchangeId& exchange, std::uint64_t device_id,
                                             ByteView plaintext) {
   const auto request = wire::parse_message<proto::PasswordRequest>(plaintext);
+  if (request && request->has_check_deletion()) {
+    propose_deletion_check(now, context_, requester, request->check_deletion());
+    return true;
+  }
   if (!request || crypto::normalize_user_name(request->user_name()) != request->user_name()) {
     return false;
   }

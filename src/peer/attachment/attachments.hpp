@@ -46,6 +46,12 @@ class Attachments final : public overlay::Component,
   /// Returns up to `count` supernodes through which the directory may be reachable.
   std::vector<Address> sample_tunnels(std::size_t count);
 
+  /// See SupernodeCache::commit_entries.
+  void commit_supernodes(TimePoint now, TimePoint deadline,
+                         const std::function<void(TimePoint now)>& callback) {
+    cache_.commit_entries(now, deadline, callback);
+  }
+
   bool has_primary() const { return has_primary_; }
   /// get_attachments also lists silent ones, until they are replaced.
   bool has_responsive_attachment() const {

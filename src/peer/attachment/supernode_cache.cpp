@@ -198,9 +198,26 @@ void SupernodeCache::store_if_due(TimePoint now,
   if (!is_modified_ || now < next_store_time_) {
     return;
   }
+  is_modified_ =
+      !store_.store_record(overlay::StateKey::supernode_cache, encode_record(select_first()));
+  next_store_time_ = now + store_interval;
+}
+
+// The entries still count as changed, so that the first attachment stores its order.
+void SupernodeCache::commit_entries(TimePoint now, TimePoint deadline,
+                                    const std::function<void(TimePoint now)>& callback) {
+  if (!is_modified_) {
+    callback(now);
+    return;
+  }
+  store_.commit_record(now, overlay::StateKey::supernode_cache, encode_record(std::nullopt),
+                       deadline,
+                       [callback](TimePoint time, const Result<>& /*result*/) { callback(time); });
+}
+
+Bytes SupernodeCache::encode_record(std::optional<Address> first) const {
   wire::Writer record;
   record.write(format_version);
-  const std::optional<Address> first = select_first();
   if (first) {
     record.write(*first);
   }
@@ -215,8 +232,7 @@ void SupernodeCache::store_if_due(TimePoint now,
   for (const Address& candidate : candidates_) {
     witness::write_tagged_address(record, candidate);
   }
-  is_modified_ = !store_.store_record(overlay::StateKey::supernode_cache, record.get_view());
-  next_store_time_ = now + store_interval;
+  return to_bytes(record.get_view());
 }
 
 }  // namespace cedarline::peer

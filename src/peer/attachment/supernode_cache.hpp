@@ -64,6 +64,11 @@ class SupernodeCache {
   /// The record starts with the result of `select_first`, if any.
   void store_if_due(TimePoint now, absl::FunctionRef<std::optional<Address>()> select_first);
 
+  /// Persists the entries at once, if they have changed. `callback` is called when they are
+  /// durable, when the write fails, or at `deadline`.
+  void commit_entries(TimePoint now, TimePoint deadline,
+                      const std::function<void(TimePoint now)>& callback);
+
   /// Returns the first attachments_max entries in distinct failure domains.
   overlay::AddressList get_first_supernodes() const;
 
@@ -89,6 +94,7 @@ class SupernodeCache {
   void extend_deferral(const Deferral& deferral);
   void erase_deferrals_until(TimePoint time);
   void evict_entry(TimePoint now);
+  Bytes encode_record(std::optional<Address> first) const;
 
   overlay::StateStore& store_;
   absl::InlinedVector<Entry, entries_max> entries_;

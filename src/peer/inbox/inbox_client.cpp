@@ -144,6 +144,9 @@ void InboxClient::handle_change(TimePoint now, overlay::Change change) {
     read_time_ = session->has_unread_inbox ? now : read_time_;
     reporter_.schedule_request(now);
   }
+  if (change == started || change == signed_in || change == signed_out || change == superseded) {
+    deletion_checker_.start_round(now);
+  }
 }
 
 void InboxClient::read_unread_entries(TimePoint now) {
@@ -199,6 +202,7 @@ void InboxClient::handle_timeout(TimePoint now) {
     exit_deadline_ = no_deadline;
   }
   reporter_.handle_timeout(now);
+  deletion_checker_.handle_timeout(now);
   if (get_read_time() <= now) {
     read_unread_entries(now);
   }
@@ -212,7 +216,8 @@ TimePoint InboxClient::get_read_time() const {
 }
 
 TimePoint InboxClient::poll_timeout() const {
-  return std::min({reporter_.poll_timeout(), get_read_time(), exit_deadline_});
+  return std::min({reporter_.poll_timeout(), deletion_checker_.poll_timeout(), get_read_time(),
+                   exit_deadline_});
 }
 
 }  // namespace cedarline::peer

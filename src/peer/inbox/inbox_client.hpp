@@ -11,7 +11,10 @@ namespace cedarline::peer {
 class InboxClient final : public overlay::Component {
  public:
   InboxClient(overlay::Context& context, Session& session)
-      : context_(context), session_(session), reporter_(context, session) {}
+      : context_(context),
+        session_(session),
+        reporter_(context, session),
+        deletion_checker_(context, session, reporter_) {}
 
   /// Takes list_missed_calls, clear_missed_calls, list_contact_requests and
   /// reject_contact_request. `command.user` is normalized.
@@ -29,7 +32,8 @@ class InboxClient final : public overlay::Component {
   void handle_timeout(TimePoint now) override;
   TimePoint poll_timeout() const override;
   bool is_ready_to_exit() const override {
-    return exit_deadline_ == no_deadline || !(reporter_.is_busy() || is_reading_);
+    return exit_deadline_ == no_deadline ||
+           !(reporter_.is_busy() || deletion_checker_.is_busy() || is_reading_);
   }
 
  private:
@@ -51,6 +55,7 @@ class InboxClient final : public overlay::Component {
   overlay::Context& context_;
   Session& session_;
   MissedCallReporter reporter_;
+  DeletionChecker deletion_checker_;
   /// Of the latest session.
   UserId user_{};
   TimePoint read_time_ = no_deadline;

@@ -1,5 +1,6 @@
 #include "peer/inbox/missed_call_reporter.hpp"
 
+#include "crypto/user_name.hpp"
 #include "peer/inbox/retry_delay.hpp"
 #include "peer/inbox/stored_reports.pb.h"
 #include "protocol/directory/inbox.hpp"
@@ -87,11 +88,24 @@ void MissedCallReporter::add_dial(TimePoint now, const overlay::MissedDial& dial
   }
 }
 
-void MissedCallReporter::erase_reports(UserId reporter) {
-  if (std::erase_if(queue_, [&](const Report& report) { return report.reporter == reporter; }) >
-      0) {
+void MissedCallReporter::erase_reports(UserId reporter, TimePoint time) {
+  if (std::erase_if(queue_, [&](const Report& report) {
+        return report.reporter == reporter && report.dial.time <= time;
+      }) > 0) {
     store_queue();
   }
+}
+
+std::map<UserId, TimePoint> MissedCallReporter::list_former_users() const {
+  std::map<UserId, TimePoint> users;
+  for (const Report& report : queue_) {
+    TimePoint& time = users.try_emplace(report.reporter, report.dial.time).first->second;
+    time = std::max(time, report.dial.time);
+  }
+  if (!users.empty()) {
+    users.erase(crypto::derive_user_id(session_.get_user_name()));
+  }
+  return users;
 }
 
 bool MissedCallReporter::has_handled_dial(UserId reporter) const {

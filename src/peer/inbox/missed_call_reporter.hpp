@@ -2,13 +2,13 @@
 
 #include <vector>
 
-#include "peer/session/session.hpp"
+#include "peer/inbox/deletion_checker.hpp"
 
 namespace cedarline::peer {
 
 /// Reports missed calls to the directory, each until it is acknowledged. The queue is in the state
 /// directory, so it outlasts an outage and a restart. A report waits for a session of its own user.
-class MissedCallReporter {
+class MissedCallReporter : public DeletionChecker::Owner {
  public:
   static constexpr std::size_t queue_size_max = 200;
 
@@ -18,7 +18,13 @@ class MissedCallReporter {
   void load_queue(TimePoint now);
   /// Ignores `dial` without a session.
   void add_dial(TimePoint now, const overlay::MissedDial& dial);
-  void erase_reports(UserId reporter);
+  /// Erases those of the dials up to `time`.
+  void erase_reports(UserId reporter, TimePoint time = no_deadline);
+  /// The reporters other than the device's user.
+  std::map<UserId, TimePoint> list_former_users() const override;
+  void handle_deletion(UserId user, TimePoint data_time) override {
+    erase_reports(user, data_time);
+  }
   /// Ends the back-off, after a sign that the directory may answer.
   void schedule_request(TimePoint now);
 

@@ -12,6 +12,7 @@ constexpr std::uint32_t format_version = 1;
 constexpr std::uint8_t damaged_record = 0;
 /// Past it, the oldest visible choice is dropped, or else the oldest.
 constexpr std::size_t choices_max = 100;
+constexpr Duration erasure_retry_interval = 2s;
 
 struct Entry {
   UserId user{};
@@ -162,6 +163,18 @@ void ChosenPresence::set_presence(TimePoint now, CommandId id, Presence presence
   waiting.choices[user_] = {presence, epoch_, presence_ == Presence::invisible};
 }
 
+// A waiting choice of the same user is a later account's, and replaces the entry too.
+void ChosenPresence::repeat_erasures(TimePoint now, const WaitingCommands& failed) {
+  for (const auto& [user, choice] : failed.choices) {
+    if (choice.presence == Presence::offline) {
+      WaitingCommands& waiting = waiting_.get_mutable();
+      waiting.store_time = std::min(waiting.store_time, now + erasure_retry_interval);
+      waiting.choices.try_emplace(user, choice);
+      record_ = replace_choice(record_, user, Presence::offline, choice.epoch);
+    }
+  }
+}
+
 void ChosenPresence::flush_commands(TimePoint now) {
   if (poll_timeout() == no_deadline) {
     return;
@@ -175,20 +188,22 @@ void ChosenPresence::flush_commands(TimePoint now) {
   is_writing_ = true;
   context_.state_store.commit_record(
       now, overlay::StateKey::presence, record, std::min(commands.deadline, now + reply_deadline),
-      [this, record, ids = commands.ids, session_count = session_count_](TimePoint time,
-                                                                         const Result<>& result) {
+      [this, record, commands, session_count = session_count_](TimePoint time,
+                                                               const Result<>& result) {
         is_writing_ = false;
         if (result || result.error().code == ErrorCode::outcome_unknown) {
           record_ = record;
           if (session_count == session_count_) {
             initial_presence_.reset();
           }
+        } else {
+          repeat_erasures(time, commands);
         }
         if (const Presence presence = initial_presence_.value_or(find_choice(record_, user_));
             std::exchange(presence_, presence) != presence) {
           change_callback_(time);
         }
-        for (const CommandId id : ids) {
+        for (const CommandId id : commands.ids) {
           context_.observer.handle_reply(id, result ? Reply{} : Reply{.error = result.error()});
         }
       });

@@ -30,10 +30,13 @@ class ChosenPresence {
   /// For the choice of a login. It takes effect at once, because the session has published nothing.
   void set_initial_presence(TimePoint now, Presence presence);
   Presence get_presence() const { return presence_; }
+  /// Returns the user of the latest session.
+  UserId get_user() const { return user_; }
   /// An invisible device has lost no `invisible`, so it states a version of its own process.
   directory::InvisibilityVersion get_invisibility_version() const;
   void set_presence(TimePoint now, CommandId id, Presence presence);
-  /// Erases the choice of the latest session's user, by a write at `store_time`.
+  /// Erases the choice of the latest session's user, by a write at `store_time`, which is repeated
+  /// until it succeeds.
   void erase_choice(TimePoint store_time);
 
   /// Starts a write for the waiting commands, unless one is open.
@@ -57,9 +60,11 @@ class ChosenPresence {
     std::map<UserId, Choice> choices;
   };
 
+  void repeat_erasures(TimePoint now, const WaitingCommands& failed);
+
   overlay::Context& context_;
   ChangeCallback change_callback_;
-  /// As stored; empty if there is none.
+  /// As stored, but without the entries whose erasure has failed; empty if there is none.
   Bytes record_;
   Lazy<WaitingCommands> waiting_;
   UserId user_{};

@@ -67,6 +67,19 @@ std::shared_ptr<const ContactTable> ContactCache::build_stored_table() const {
                                                       open_revocations_->removals));
 }
 
+void ContactCache::commit_lists(TimePoint now, TimePoint deadline,
+                                std::function<void(TimePoint now)> callback) {
+  if (!book_.has_list()) {
+    callback(now);
+    return;
+  }
+  WaitingCommands& waiting = waiting_.get_mutable();
+  waiting.callback = std::move(callback);
+  waiting.deadline = std::min(waiting.deadline, deadline);
+  schedule_immediate_store(now);
+  flush_changes(now);
+}
+
 void ContactCache::flush_changes(TimePoint now) {
   if (std::exchange(store_time_, no_deadline) == no_deadline) {
     return;
@@ -89,7 +102,7 @@ void ContactCache::flush_changes(TimePoint now) {
       now, overlay::StateKey::contacts, build_stored_table(), commands.deadline,
       [this, commands](TimePoint time, const Result<>& result) {
         if (result) {
-          send_replies(commands.acknowledgements);
+          send_replies(commands.acknowledgements, result);
         } else {
           store_time_ = std::min(store_time_, time + failed_store_delay);
           handle_failure(time, commands);
@@ -97,20 +110,33 @@ void ContactCache::flush_changes(TimePoint now) {
         if (commands.release) {
           commands.release(time);
         }
+        if (commands.callback) {
+          commands.callback(time);
+        }
       });
 }
 
 void ContactCache::handle_failure(TimePoint now, const WaitingCommands& commands) {
   if (!commands.acknowledgements.empty()) {
-    context_.state_store.commit_record(
-        now, overlay::StateKey::contacts, {}, commands.deadline,
-        [this, commands](TimePoint, const Result<>&) { send_replies(commands.acknowledgements); });
+    context_.state_store.commit_record(now, overlay::StateKey::contacts, {}, commands.deadline,
+                                       [this, commands](TimePoint, const Result<>& result) {
+                                         send_replies(commands.acknowledgements, result);
+                                       });
   }
 }
 
-void ContactCache::send_replies(const std::vector<Acknowledgement>& acknowledgements) {
-  for (const auto& [id, is_request_limited] : acknowledgements) {
-    context_.observer.handle_reply(id, {.is_request_limited = is_request_limited});
+void ContactCache::send_replies(const std::vector<Acknowledgement>& acknowledgements,
+                                const Result<>& result) {
+  for (const auto& [id, is_request_limited, is_revocation] : acknowledgements) {
+    if (result || !is_revocation) {
+      context_.observer.handle_reply(id, {.is_request_limited = is_request_limited});
+    } else {
+      context_.fail_command(
+          id, {ErrorCode::outcome_unknown,
+               "the directory has applied the change, but a restart while it is unreachable may "
+               "undo it on this device; repeat the command: " +
+                   result.error().message});
+    }
   }
 }
 

@@ -5,13 +5,15 @@
 namespace cedarline::presence {
 
 /// Writes the contact book to the state directory. The stored copy holds every change that has been
-/// acknowledged to the user, or is erased. It holds a revocation (a block or a removal) from before
-/// that is sent, because a restarted device may have to ring and publish without the directory.
+/// acknowledged to the user, or is erased; on a disk that allows neither, it may lack a change
+/// other than a revocation. It holds a revocation (a block or a removal) from before that is sent,
+/// because a restarted device may have to ring and publish without the directory.
 class ContactCache {
  public:
   struct Acknowledgement {
     CommandId id{};
     bool is_request_limited = false;
+    bool is_revocation = false;
   };
 
   ContactCache(overlay::Context& context, const ContactBook& book)
@@ -21,8 +23,8 @@ class ContactCache {
   void schedule_store(TimePoint now);
   /// The changes of one input share a write.
   void schedule_immediate_store(TimePoint now) { store_time_ = now; }
-  /// Acknowledges a command, whose change the book holds, once the book is durable. The
-  /// change stands at the directory, so a disk that fails or hangs only delays the reply.
+  /// Acknowledges a command, whose change the book holds, once the book is durable. If the
+  /// stored copy can be neither replaced nor erased in time, a revocation gets outcome_unknown.
   void reply_once_stored(TimePoint now, Acknowledgement acknowledgement,
                          TimePoint command_deadline);
   /// Stores the revocation of `user` as unconfirmed, and then calls `release`: within a second,
@@ -42,6 +44,9 @@ class ContactCache {
   /// Before its grant a session sends no revocation, so none is stored. After a restart it would
   /// count as possibly applied, and pass for one that a rolled-back state directory has lost.
   void set_awaiting_grant(TimePoint now, bool is_awaiting_grant);
+  /// Stores the book at once. `callback` is called when it is durable, when the write fails, or at
+  /// `deadline`; without lists, at once.
+  void commit_lists(TimePoint now, TimePoint deadline, std::function<void(TimePoint now)> callback);
   /// Starts the write that is scheduled, if there is one.
   void flush_changes(TimePoint now);
 
@@ -52,6 +57,8 @@ class ContactCache {
     std::vector<Acknowledgement> acknowledgements;
     TimePoint deadline = no_deadline;
     std::function<void(TimePoint now)> release;
+    /// Of commit_lists.
+    std::function<void(TimePoint now)> callback;
   };
 
   struct OpenRevocations {
@@ -67,7 +74,8 @@ class ContactCache {
   std::shared_ptr<const ContactTable> build_stored_table() const;
 
   void handle_failure(TimePoint now, const WaitingCommands& commands);
-  void send_replies(const std::vector<Acknowledgement>& acknowledgements);
+  /// `result` is that of the write, or of the erasure that has followed its failure.
+  void send_replies(const std::vector<Acknowledgement>& acknowledgements, const Result<>& result);
 
   overlay::Context& context_;
   const ContactBook& book_;

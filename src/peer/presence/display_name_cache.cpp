@@ -40,13 +40,15 @@ std::vector<UserId> DisplayNameCache::list_outdated_users(
   return users;
 }
 
-void DisplayNameCache::update_names(const std::vector<overlay::ContactEntry>& contacts,
-                                    const overlay::DisplayNames& names, TimePoint read_time) {
+void DisplayNameCache::add_names(const overlay::DisplayNames& names, TimePoint read_time) {
   for (const auto& [user, name] : names) {
     if (Entry& entry = entries_[user]; entry.read_time <= read_time) {
       entry = {name, read_time};
     }
   }
+}
+
+void DisplayNameCache::store_names(const std::vector<overlay::ContactEntry>& contacts) {
   pb::StoredDisplayNames stored;
   stored.set_format_version(format_version);
   stored.set_owner(to_underlying(owner_));

@@ -18,9 +18,10 @@ class DisplayNameCache {
   /// Returns the contacts whose names have not been read since `time`, the unknown ones first.
   std::vector<UserId> list_outdated_users(const std::vector<overlay::ContactEntry>& contacts,
                                           TimePoint time) const;
-  /// Takes the `names` of a read that began at `read_time`, and stores those of `contacts`.
-  void update_names(const std::vector<overlay::ContactEntry>& contacts,
-                    const overlay::DisplayNames& names, TimePoint read_time);
+  /// Takes the `names` of a read that began at `read_time`.
+  void add_names(const overlay::DisplayNames& names, TimePoint read_time);
+  /// Replaces the stored names with those of `contacts`.
+  void store_names(const std::vector<overlay::ContactEntry>& contacts);
 
  private:
   struct Entry {

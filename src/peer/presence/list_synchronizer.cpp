@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "crypto/user_name.hpp"
+#include "overlay/state_scope.hpp"
 #include "peer/presence/display_name_cache.hpp"
 
 namespace cedarline::presence {
@@ -54,6 +55,17 @@ struct ListSynchronizer::CachedList {
   std::vector<overlay::ContactEntry> contacts;
 };
 
+void ListSynchronizer::erase_stored_lists() {
+  overlay::erase_login_records(context_.state_store);
+  cached_list_.reset();
+}
+
+// A deletion raises the list version, so lists of the granted version are the present account's.
+bool ListSynchronizer::may_hold_earlier_account(const overlay::SessionInfo& session) const {
+  return session.ticket.certificate.claims.is_name_reused &&
+         session.confirmation == overlay::Confirmation::directory && !has_granted_lists(session);
+}
+
 void ListSynchronizer::start_session(TimePoint now, const overlay::SessionInfo& session) {
   const UserId user = session.ticket.claims.user;
   // A command that was given during the sign-in runs in this session, so its result stays valid.
@@ -64,9 +76,9 @@ void ListSynchronizer::start_session(TimePoint now, const overlay::SessionInfo& 
   cache_.set_awaiting_grant(now, session.confirmation != overlay::Confirmation::directory);
   book_.reset_contacts(now, user);
   book_.load_cache();
-  if (!book_.has_list()) {
-    // Erases the stored names, which may be those of the previous user's contacts.
-    DisplayNameCache(context_.state_store, user).update_names({}, {}, now);
+  if (!book_.has_list() || may_hold_earlier_account(session)) {
+    book_.reset_contacts(now, user);
+    erase_stored_lists();
   }
   const ContactTable::Header& header = book_.get_header();
   own_record_.start_session(
@@ -99,6 +111,10 @@ bool ListSynchronizer::has_granted_lists(const overlay::SessionInfo& session) co
 
 void ListSynchronizer::handle_grant(TimePoint now, const overlay::SessionInfo& session) {
   cache_.set_awaiting_grant(now, false);
+  // A kill between the write of the login and the erasure in start_session leaves such lists.
+  if (book_.has_list() && may_hold_earlier_account(session)) {
+    erase_stored_lists();
+  }
   if (book_.has_list() && !has_granted_lists(session)) {
     own_record_.start_session(std::nullopt);
     connection_.mark_record_changed(now);
@@ -183,7 +199,7 @@ void ListSynchronizer::list_contacts(TimePoint now, CommandId id, const std::str
       if (generation == generation_) {
         handle_list(time, *list);
       }
-      reply_with_names(time, id, deadline, cached, std::move(*list));
+      reply_with_names(time, id, deadline, generation, cached, std::move(*list));
       return;
     }
     --cached->open_count;
@@ -197,6 +213,7 @@ void ListSynchronizer::list_contacts(TimePoint now, CommandId id, const std::str
 
 // A name that does not arrive by the deadline is the stored one.
 void ListSynchronizer::reply_with_names(TimePoint now, CommandId id, TimePoint deadline,
+                                        std::uint32_t generation,
                                         const std::shared_ptr<CachedList>& cached,
                                         overlay::ContactList list) {
   sort_by_name(list.contacts);
@@ -204,15 +221,18 @@ void ListSynchronizer::reply_with_names(TimePoint now, CommandId id, TimePoint d
   std::ranges::sort(list.blocked_users);
   const std::vector<UserId> users =
       cached->names.list_outdated_users(list.contacts, deadline - command_timeout);
-  const auto send_reply = [this, now, id, cached, blocks_strangers, list = std::move(list)](
-                              TimePoint /*time*/, const overlay::DisplayNames& names,
-                              const Result<>& /*result*/) {
-    --cached->open_count;
-    cached->names.update_names(list.contacts, names, now);
-    send_list_reply(
-        id, list.contacts, *cached,
-        {.blocked_users = list.blocked_users, .call_policy = to_call_policy(blocks_strangers)});
-  };
+  const auto send_reply =
+      [this, now, id, cached, generation, blocks_strangers, list = std::move(list)](
+          TimePoint /*time*/, const overlay::DisplayNames& names, const Result<>& /*result*/) {
+        --cached->open_count;
+        cached->names.add_names(names, now);
+        if (generation == generation_) {
+          cached->names.store_names(list.contacts);
+        }
+        send_list_reply(
+            id, list.contacts, *cached,
+            {.blocked_users = list.blocked_users, .call_policy = to_call_policy(blocks_strangers)});
+      };
   if (users.empty()) {
     send_reply(now, {}, {});
   } else {
@@ -275,7 +295,8 @@ void ListSynchronizer::change_list(TimePoint now, CommandId id, CommandKind kind
           if (generation == generation_) {
             handle_change_result(time, kind, user_name, *result);
           }
-          cache_.reply_once_stored(time, {id, result->is_request_limited}, deadline);
+          cache_.reply_once_stored(time, {id, result->is_request_limited, is_revocation(kind)},
+                                   deadline);
           return;
         }
         if (generation == generation_ && result.error().code == ErrorCode::outcome_unknown) {

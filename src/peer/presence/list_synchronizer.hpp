@@ -30,6 +30,8 @@ class ListSynchronizer {
   /// The stored lists of a restored session lack a block. It has no presence until they are read.
   void handle_missing_block();
   void end_session(TimePoint now);
+  /// Erases the records of login scope. After end_session, no open command writes them again.
+  void erase_stored_lists();
   /// After a rotation of the directory's keys, only a read of the list replaces the presence key.
   void schedule_key_check(TimePoint now);
 
@@ -61,13 +63,16 @@ class ListSynchronizer {
   struct CachedList;
 
   bool has_granted_lists(const overlay::SessionInfo& session) const;
+  /// Returns whether the book may hold the lists of a deleted account that had the session's name.
+  bool may_hold_earlier_account(const overlay::SessionInfo& session) const;
   bool is_block_uncertain(UserId user) const;
   std::shared_ptr<CachedList> share_cached_list(UserId owner);
   /// Returns false if there is no cached list.
   bool try_reply_from_cache(CommandId id, CachedList& cached);
   void send_list_reply(CommandId id, const std::vector<overlay::ContactEntry>& contacts,
                        const CachedList& cached, Reply reply);
-  void reply_with_names(TimePoint now, CommandId id, TimePoint deadline,
+  /// Stores the names only if `generation` is still current.
+  void reply_with_names(TimePoint now, CommandId id, TimePoint deadline, std::uint32_t generation,
                         const std::shared_ptr<CachedList>& cached, overlay::ContactList list);
   void read_list(TimePoint now);
   void replace_presence_key(TimePoint now);

@@ -53,9 +53,8 @@ void PresenceClient::set_call_policy(TimePoint now, CommandId id, CallPolicy pol
 }
 
 void PresenceClient::erase_lists() {
-  for (const auto key : {overlay::StateKey::contacts, overlay::StateKey::display_names}) {
-    context_.state_store.queue_record(key, {});
-  }
+  synchronizer_.erase_stored_lists();
+  granted_blocks_ = GrantedBlocks::unknown;
 }
 
 bool PresenceClient::has_lists(UserId user, std::uint32_t list_version,
@@ -245,9 +244,11 @@ void PresenceClient::set_call_party(TimePoint now, std::optional<UserId> user) {
 void PresenceClient::handle_change(TimePoint now, overlay::Change change) {
   using enum overlay::Change;
   chosen_presence_.flush_commands(now);
+  // List commands wait for a password sign-in, so an earlier one was the previous user's.
   if (const overlay::SessionInfo* session = directory_.get_session();
       (change == signed_in || change == session_resumed) && session != nullptr &&
-      granted_blocks_ != GrantedBlocks::changed) {
+      (granted_blocks_ != GrantedBlocks::changed ||
+       (!session->is_resumed && session->ticket.claims.user != chosen_presence_.get_user()))) {
     granted_blocks_ = session->may_have_blocks ? GrantedBlocks::unknown : GrantedBlocks::none;
   }
   if (const overlay::SessionInfo* session = directory_.get_session();

@@ -30,8 +30,14 @@ class PresenceClient final : public overlay::Component,
   /// Takes the choice of a sign_in command, which applies if that login succeeds.
   void set_initial_presence(std::optional<Presence> presence) { initial_presence_ = presence; }
 
-  /// Erases the stored lists and display names. Requires that there is no session.
+  /// Erases the records of login scope, and what this object holds of that login. Requires that
+  /// there is no session.
   void erase_lists();
+  /// See ContactCache::commit_lists.
+  void commit_lists(TimePoint now, TimePoint deadline,
+                    std::function<void(TimePoint now)> callback) {
+    cache_.commit_lists(now, deadline, std::move(callback));
+  }
   /// See ChosenPresence::erase_choice.
   void erase_chosen_presence(TimePoint store_time) { chosen_presence_.erase_choice(store_time); }
 
@@ -113,8 +119,8 @@ class PresenceClient final : public overlay::Component,
   presence::ChosenPresence chosen_presence_;
   /// Of the latest sign_in command, until its session starts.
   std::optional<Presence> initial_presence_;
-  /// From a grant that shows no block until the lists are read. A list command prevents it for
-  /// good.
+  /// From a grant that shows no block until the lists are read. A list command prevents it until
+  /// another login.
   enum class GrantedBlocks : std::uint8_t { unknown, none, changed };
   GrantedBlocks granted_blocks_ = GrantedBlocks::unknown;
   /// From handle_lost_invisibility until the user's next choice, or the session's end.

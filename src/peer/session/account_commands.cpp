@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "crypto/user_name.hpp"
+#include "overlay/state_scope.hpp"
 #include "peer/session/errors.hpp"
 #include "peer/session/password_proofs.hpp"
 #include "peer/session/request_key.hpp"
@@ -109,7 +110,7 @@ Result<> AccountCommands::delete_account(TimePoint now, CommandId id, const Comm
 
 // The deletion stands at the directory, so a disk that fails or hangs only delays the reply.
 void AccountCommands::erase_cached_lists(TimePoint now, const PendingCommand& command) const {
-  context_.state_store.queue_record(overlay::StateKey::display_names, {});
+  overlay::erase_login_records(context_.state_store);
   context_.state_store.commit_record(
       now, overlay::StateKey::contacts, {}, command.deadline + overlay::storage_grace,
       [&observer = context_.observer, id = command.id](TimePoint /*now*/, const Result<>&) {

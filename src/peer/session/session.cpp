@@ -429,6 +429,7 @@ void Session::handle_renewal(TimePoint now, const KeyRenewal::Outcome& outcome) 
     handle_superseded(now, outcome.failure->login_tag);
   } else if (outcome.failure && !active_) {
     discard_record(now);
+    context_.broadcast.handle_change(now, Change::signed_out);
   } else {
     resume_lost_session(now);
   }

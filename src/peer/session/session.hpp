@@ -90,6 +90,7 @@ class Session final : public overlay::Component,
   /// For the components that make their own requests.
   SessionChannel& get_channel() { return *this; }
   RequestQueue& get_queue() { return queue_; }
+  DirectoryClient& get_directory_client() { return client_; }
 
   /// These two require a session.
   directory::RequestKey get_request_key() const;
@@ -108,6 +109,7 @@ class Session final : public overlay::Component,
   bool has_interim_session() const {
     return sign_in_.is_stalled(get_user_name()) && (active_ || may_restore_session_);
   }
+  TimePoint get_grant_deadline() const { return sign_in_.get_grant_deadline(); }
   bool is_resume_attempt_open() const { return sign_in_.is_resume_attempt_open(); }
 
   void handle_change(TimePoint now, overlay::Change change) override;

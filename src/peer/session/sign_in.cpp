@@ -658,6 +658,7 @@ void SignIn::finish_final_grant(TimePoint now) {
 
 void SignIn::finish_sign_in(TimePoint now, const Grant& grant) {
   const std::optional<CommandId> command = progress_->command;
+  grant_deadline_ = progress_->timer + overlay::storage_grace;
   progress_.reset();
   owner_.handle_grant(now, grant, grant.lists);
   if (now - grant.request_time > unvalidated_grant_age_max) {

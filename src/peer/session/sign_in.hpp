@@ -65,6 +65,8 @@ class SignIn {
   bool is_resume_attempt_open() const { return is_resuming() && progress_->is_attempt_open; }
   /// Requires an open attempt.
   TimePoint get_attempt_deadline() const { return progress_->timer; }
+  /// Returns by when the latest grant must be reported.
+  TimePoint get_grant_deadline() const { return grant_deadline_; }
   /// Returns whether the directory answers, but has postponed the sign-in.
   bool is_waiting_for_slot() const {
     return progress_ && progress_->unanswered_attempt_count == 0 &&
@@ -232,6 +234,7 @@ class SignIn {
   TimerQueue& timers_;
   Owner& owner_;
   ListCheck has_lists_;
+  TimePoint grant_deadline_;
   /// Shared only so that a callback can detect a cancellation.
   std::shared_ptr<Progress> progress_;
   Lazy<std::vector<SentDate>> sent_dates_;
