@@ -64,12 +64,19 @@ ParsedEntry parse_entry(ByteView entry) {
       ++parsed.malformed_count;
       break;
     }
-    wire::Reader reader = open_versioned_value(entry, "a log entry");
+    wire::Reader reader(entry);
+    const auto rules = reader.read<LogRules>();
+    if (rules > LogRules::latest) {
+      throw InputError(
+          fmt::format("a log entry has format version {}; this program reads versions up to {}",
+                      to_underlying(rules), to_underlying(LogRules::latest)));
+    }
     const auto header = reader.read<BatchHeader>();
     const ByteView commands = reader.read_bytes(reader.read<std::uint32_t>());
     if (reader.is_valid() && header.log_time_ns > -log_time_ns_max &&
         header.log_time_ns < log_time_ns_max) {
       parsed.headers.push_back(header);
+      parsed.rules.push_back(rules);
       parsed.malformed_count +=
           parse_commands(wire::Reader(commands), parsed.commands.emplace_back());
     } else {

@@ -1,7 +1,7 @@
-// A log entry is one or more batches. A batch is the format version, a BatchHeader, the size of its
+// A log entry is one or more batches. A batch is its LogRules, a BatchHeader, the size of its
 // commands and the commands, each of which starts with its CommandType. Every command carries a
 // condition that its own effect makes false, so a duplicate changes nothing. Every replica
-// ignores what is malformed, so a new kind of command needs a new format version.
+// ignores what is malformed, so a new kind of command needs new LogRules.
 #pragma once
 
 #include <optional>
@@ -17,6 +17,17 @@ namespace cedarline::directory {
 
 /// An idle replica proposes an empty entry this often.
 inline constexpr Duration heartbeat_interval = 1s;
+
+/// The version of the rules by which a batch is applied: those of the program that proposed it.
+/// Replicas stop at different revisions before an upgrade, so an entry must write the same bytes
+/// under every later program. A change of what a command writes therefore applies only from
+/// `latest` on, and the first one after a release adds an enumerator. ReleasedLogTest checks that.
+enum class LogRules : std::uint8_t {
+  /// Also of all earlier versions, whose commands lack the fields that select later rules.
+  version_0_3 = 1,
+  version_0_4 = 2,
+  latest = version_0_4,
+};
 
 /// See LogClock.
 using ClockEra = std::uint16_t;
@@ -129,11 +140,12 @@ struct ParsedEntry {
   std::vector<BatchHeader> headers;
   /// Those of each batch.
   std::vector<std::vector<LogCommand>> commands;
+  std::vector<LogRules> rules;
   /// Of the commands and batches that were left out.
   std::size_t malformed_count = 0;
 };
 
-/// Throws InputError for a later format version, which a newer program would apply.
+/// Throws InputError for later LogRules, which a newer program would apply.
 ParsedEntry parse_entry(ByteView entry);
 
 }  // namespace cedarline::directory

@@ -265,11 +265,11 @@ Bytes Proposer::prepare_entry(TimePoint now, Batch& batch) {
   state_.get_clock().stamp_header(now, batch.header);
   Bytes entry;
   entry.reserve(1 + sizeof(BatchHeader) + sizeof(std::uint32_t) + batch.commands.size());
-  append_values(entry, format_version, batch.header,
+  append_values(entry, LogRules::latest, batch.header,
                 static_cast<std::uint32_t>(batch.commands.size()));
   append_elements(entry, batch.commands);
   if (const auto header = state_.get_clock().stamp_earlier_era(now, batch.header)) {
-    append_values(entry, format_version, *header, std::uint32_t{0});
+    append_values(entry, LogRules::latest, *header, std::uint32_t{0});
   }
   return entry;
 }

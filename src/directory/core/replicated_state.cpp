@@ -111,6 +111,7 @@ std::vector<BatchHeader> ReplicatedState::apply_entry(TimePoint now, Revision re
   // Requests are answered by entry, so an entry's commands all apply or none does.
   const bool was_suspended = suspension_.is_suspended;
   for (std::size_t index = 0; index < parsed.headers.size(); ++index) {
+    rules_ = parsed.rules[index];
     advance_clocks(now, parsed.headers[index]);
     for (const LogCommand& command : parsed.commands[index]) {
       if (const auto* message = std::get_if<proto::Command>(&command);
@@ -561,8 +562,9 @@ void ReplicatedState::apply_write(SessionRow& row, const proto::Command& command
       inboxes_.add_admission(row.user, target, command.unix_time());
     }
   }
-  // One step for the whole write, which an owner that misses the reply can then follow.
-  if (has_grant) {
+  // One step for the whole write, which an owner that misses the reply can then follow. Version
+  // 0.2, whose commands have no time, took none.
+  if (has_grant && command.has_unix_time()) {
     account.advance_presence_key(std::max(account.version_offset, version_offsets_.minimum));
   }
   is_changed |= account.list_version != old_list_version;

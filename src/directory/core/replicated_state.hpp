@@ -121,6 +121,8 @@ class ReplicatedState {
   std::atomic<bool> is_writer_waiting_ = false;
   KeyValueStore& store_;
   Revision revision_;
+  /// Of the batch that is being applied.
+  LogRules rules_ = LogRules::latest;
   AccountStore accounts_;
   SessionTable sessions_;
   InboxStore inboxes_{store_, accounts_, sessions_};

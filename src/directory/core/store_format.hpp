@@ -14,7 +14,7 @@
 
 namespace cedarline::directory {
 
-/// The first byte of every stored value and log entry.
+/// The first byte of every stored value.
 inline constexpr std::uint8_t format_version = 1;
 
 enum class KeyPrefix : std::uint8_t {

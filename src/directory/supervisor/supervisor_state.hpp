@@ -98,8 +98,8 @@ class SupervisorState {
   Guarded<std::optional<recovery::Override>> operator_override;
   /// The number of peer addresses, or less while the operator removes replicas.
   std::atomic<std::uint32_t> target_replica_count = 0;
-  /// Raise it with any change to the effect of a log entry.
-  std::uint32_t state_machine_version = 3;
+  /// Raise it with LogRules::latest.
+  std::uint32_t state_machine_version = 4;
   /// As replica.toml spells them.
   Guarded<std::vector<std::string>> peer_address_texts;
   /// Written by store_used_address_count.
