@@ -53,7 +53,7 @@ Address get_advertised_address(const GatewayConfig& config) {
 
 SdpNegotiator create_negotiator(const GatewayConfig& config, const MediaStream& stream) {
   crypto::SecureRandom random;
-  return {{config.advertised_ip, stream.get_port()},
+  return {{config.advertised_ip, stream.get_lease().port},
           config.codecs,
           static_cast<std::uint32_t>(random.draw_below(INT32_MAX))};
 }
@@ -63,10 +63,17 @@ SdpNegotiator create_negotiator(const GatewayConfig& config, const MediaStream& 
 Bridge::Bridge(const Context& context, std::shared_ptr<MediaStream> stream)
     : context_(context),
       stream_(std::move(stream)),
+      port_lease_(stream_->get_lease()),
       dialog_({context.stack, context.user_agent, context.remote_address,
                get_advertised_address(context.config), *this},
               create_negotiator(context.config, *stream_)) {
   context.session.set_media_stream(stream_);
+}
+
+Bridge::~Bridge() {
+  if (dialog_.is_end_confirmed()) {
+    context_.ports.confirm_end(port_lease_);
+  }
 }
 
 void Bridge::call_cedarline_user(Message invite, std::string callee) {
@@ -83,6 +90,7 @@ void Bridge::call_user_agent(const Event& ring, const std::string& request_uri) 
   call_id_ = ring.call_id;
   const std::string host = to_string(get_advertised_address(context_.config));
   const UserAgentConfig& user_agent = context_.user_agent;
+  stream_->announce_port();
   dialog_.send_invite(
       fmt::format("{} <sip:{}@{}>", quote_display_name(ring.display_name), ring.user, host),
       fmt::format("<sip:{}@{}>", context_.line.number,
@@ -92,6 +100,7 @@ void Bridge::call_user_agent(const Event& ring, const std::string& request_uri) 
 
 void Bridge::handle_tick(TimePoint now) {
   dialog_.handle_tick(now);
+  store_media_source();
   if (stage_ == Stage::awaiting_session) {
     const Session::State state = context_.session.get_state();
     if (state == Session::State::refused) {
@@ -153,6 +162,7 @@ void Bridge::handle_event(const Event& event) {
     stage_ = Stage::connected;
     last_probe_time_ = runtime::read_boot_clock();
     stream_->set_call(call_id_);
+    stream_->announce_port();
     dialog_.accept_call();
     forward_hold();
   } else if (event.kind == EventKind::call_held) {
@@ -214,8 +224,18 @@ void Bridge::handle_end(int status) {
   }
 }
 
+// During the call too, because the gateway may be killed.
+void Bridge::store_media_source() {
+  const std::optional<RtpSource> source = stream_ ? stream_->get_selected_source() : std::nullopt;
+  if (source && (source->address != stored_source_address_ || !is_active())) {
+    stored_source_address_ = source->address;
+    context_.ports.store_source(port_lease_, *source);
+  }
+}
+
 void Bridge::release_line(std::string_view cause) {
   stage_ = Stage::ended;
+  store_media_source();
   stream_.reset();
   log_message(context_.line.account.user,
               fmt::format("call {} with {} has ended: {}", static_cast<std::uint64_t>(call_id_),

@@ -17,11 +17,13 @@ class Bridge final : public std::enable_shared_from_this<Bridge>, private Dialog
     const LineConfig& line;
     SipStack& stack;
     Session& session;
+    RtpPortPool& ports;
     /// Of the phone or trunk.
     Address remote_address;
   };
 
   Bridge(const Context& context, std::shared_ptr<MediaStream> stream);
+  ~Bridge() override;
 
   /// One of these two starts the bridge.
   void call_cedarline_user(Message invite, std::string callee);
@@ -58,10 +60,14 @@ class Bridge final : public std::enable_shared_from_this<Bridge>, private Dialog
   void handle_dial_reply(const Reply& reply);
   void handle_answer_reply(const Reply& reply);
   void forward_hold();
+  void store_media_source();
   void release_line(std::string_view cause);
 
   const Context context_;
   std::shared_ptr<MediaStream> stream_;
+  const RtpPortPool::Lease port_lease_;
+  /// Of the source that the port's record has.
+  Address stored_source_address_;
   Dialog dialog_;
   std::string remote_user_;
   CallId call_id_{};

@@ -156,8 +156,7 @@ int Dialog::handle_request(nta_incoming_t* transaction, const sip_t& request) {
     return 503;
   }
   const Address source = get_source_address(Message(nta_incoming_getrequest(transaction)).get());
-  if (source.ip != context_.remote_address.ip &&
-      !context_.user_agent.is_in_allowed_range(source.ip)) {
+  if (source.ip != context_.remote_address.ip && !context_.user_agent.is_trunk_source(source.ip)) {
     return 403;
   }
   // The stack also matches a request without the gateway's tag, which anyone could have guessed.
@@ -171,6 +170,7 @@ int Dialog::handle_request(nta_incoming_t* transaction, const sip_t& request) {
       if (state_ == State::incoming) {
         fail_call(487);
       } else if (is_confirmed_) {
+        has_remote_ended_ = true;
         close_dialog(0);
       }
       return 200;
@@ -300,6 +300,7 @@ void Dialog::handle_response(const sip_t* response) {
   } else if (method == sip_method_invite && status < 300) {
     handle_invite_success(transaction.get(), *response);
   } else if (!is_confirmed_ || method == sip_method_bye || status == 481) {
+    has_remote_ended_ = status < 300 || status == 481;
     close_dialog(status);
   } else if (status == 408 ||
              (status == 503 && (response == nullptr || nta_sip_is_internal(response) != 0))) {
@@ -358,9 +359,9 @@ void Dialog::report_media() {
     return;
   }
   MediaSettings settings = *negotiator_.get_settings();
-  if (!context_.user_agent.is_in_allowed_range(settings.remote_address.ip)) {
-    settings.remote_address.ip = context_.remote_address.ip;
-  }
+  settings.host_ip = context_.user_agent.is_trunk_source(settings.remote_address.ip)
+                         ? settings.remote_address.ip
+                         : context_.remote_address.ip;
   context_.observer.handle_media(settings, negotiator_.is_held());
 }
 

@@ -55,6 +55,8 @@ class Dialog {
   void handle_tick(TimePoint now);
 
   bool is_closed() const { return state_ == State::closed; }
+  /// Returns false while the other end may regard the call as established.
+  bool is_end_confirmed() const { return !is_confirmed_ || has_remote_ended_; }
 
  private:
   enum class State : std::uint8_t { incoming, outgoing, established, closing, closed };
@@ -101,6 +103,8 @@ class Dialog {
   State state_ = State::incoming;
   /// A 2xx response to the first INVITE has been sent or received.
   bool is_confirmed_ = false;
+  /// The other end has sent BYE, has accepted one, or has denied the dialog.
+  bool has_remote_ended_ = false;
   bool expects_answer_in_ack_ = false;
   bool has_sent_credentials_ = false;
   bool should_hold_ = false;

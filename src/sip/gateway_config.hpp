@@ -36,6 +36,10 @@ struct UserAgentConfig {
   std::vector<LineConfig> lines;
 
   bool is_in_allowed_range(std::uint32_t ip) const;
+  /// Returns whether `ip` is that of trunk_address, or in allowed_ranges.
+  bool is_trunk_source(std::uint32_t ip) const {
+    return (trunk_address && trunk_address->ip == ip) || is_in_allowed_range(ip);
+  }
 };
 
 struct GatewayConfig {

@@ -171,7 +171,8 @@ Bridge* Line::open_bridge(const Address& remote_address) {
     bridges_.erase(bridges_.begin());
   }
   const Bridge::Context context{resources_.config, user_agent_, config_,
-                                resources_.stack,  session_,    remote_address};
+                                resources_.stack,  session_,    resources_.media_pool.get_ports(),
+                                remote_address};
   return bridges_.emplace_back(std::make_shared<Bridge>(context, std::move(stream))).get();
 }
 

@@ -21,13 +21,20 @@ int count_usable_cores() {
 }  // namespace
 
 MediaStream::MediaStream(runtime::EventLoop& loop, runtime::Descriptor socket,
-                         FrameSender send_frame)
+                         const RtpPortPool::Lease& lease, RtpPortPool::SourceFilter is_call_source,
+                         bool is_trunk, FrameSender send_frame)
     : socket_(std::move(socket)),
+      lease_(lease),
+      is_call_source_(std::move(is_call_source)),
       is_on_loopback_(runtime::get_socket_address(socket_).ip >> IN_CLASSA_NSHIFT ==
                       IN_LOOPBACKNET),
       send_frame_(std::move(send_frame)),
       timer_(loop, [this](TimePoint now) { process_interval(now); }),
-      next_interval_time_(runtime::read_boot_clock()) {
+      next_interval_time_(runtime::read_boot_clock()),
+      selector_(is_trunk) {
+  if (lease.earlier_source) {
+    selector_.exclude_source(*lease.earlier_source);
+  }
   crypto::SecureRandom random;
   next_header_ = {.has_marker = true,
                   .sequence = static_cast<std::uint16_t>(random()),
@@ -35,17 +42,21 @@ MediaStream::MediaStream(runtime::EventLoop& loop, runtime::Descriptor socket,
                   .source_id = static_cast<std::uint32_t>(random())};
 }
 
-std::uint16_t MediaStream::get_port() const { return runtime::get_socket_address(socket_).port; }
+void MediaStream::announce_port() {
+  const std::lock_guard lock(mutex_);
+  receive_packets(runtime::read_boot_clock());
+  is_port_announced_ = true;
+}
 
 void MediaStream::apply_settings(const MediaSettings& settings) {
   const std::lock_guard lock(mutex_);
-  if (!settings_ || settings_->remote_address != settings.remote_address) {
-    latched_port_.reset();
-    // With port 0, Linux then queues only that host's datagrams, so no other can fill the buffer.
-    if (!is_on_loopback_) {
-      runtime::start_connecting(socket_,
-                                runtime::to_socket_address({settings.remote_address.ip, 0}));
-    }
+  // With port 0, Linux then queues only that host's datagrams, so no other can fill the buffer.
+  if (!is_on_loopback_ && (!settings_ || settings_->host_ip != settings.host_ip)) {
+    runtime::start_connecting(socket_, runtime::to_socket_address({settings.host_ip, 0}));
+  }
+  // The address 0.0.0.0 puts the call on hold (RFC 2543), and moves no stream.
+  if (!settings_ || settings.is_sending || settings.remote_address.ip != 0) {
+    selector_.apply_description(settings.remote_address, settings.host_ip);
   }
   const PayloadFormat format{settings.codec, settings.received_payload_type};
   if (!inbound_ || inbound_->get_format() != format) {
@@ -63,6 +74,11 @@ void MediaStream::set_call(std::optional<CallId> call_id) {
 TimePoint MediaStream::get_last_packet_time() {
   const std::lock_guard lock(mutex_);
   return last_packet_time_;
+}
+
+std::optional<RtpSource> MediaStream::get_selected_source() {
+  const std::lock_guard lock(mutex_);
+  return selector_.get_selected_source();
 }
 
 void MediaStream::receive_frame(CallId call_id, std::uint32_t sequence, ByteView frame) {
@@ -101,17 +117,20 @@ void MediaStream::receive_packets(TimePoint now) {
     if (size < 0 && errno == EAGAIN) {
       return;
     }
-    const Address source = runtime::to_address(socket_address);
-    if (size < 0 || size > std::ssize(buffer) || !settings_ ||
-        (source.ip != settings_->remote_address.ip &&
-         !(is_on_loopback_ && source.ip == INADDR_LOOPBACK))) {
+    const Address address = runtime::to_address(socket_address);
+    const auto packet = size >= 0 && size <= std::ssize(buffer)
+                            ? parse_rtp_packet(ByteView(buffer).first(size))
+                            : std::nullopt;
+    if (!packet) {
       continue;
     }
-    const auto packet = parse_rtp_packet(ByteView(buffer).first(size));
-    if (packet && (!latched_port_ || source == settings_->remote_address)) {
-      latched_port_ = source.port;
+    const RtpSource source{address, packet->source_id, packet->sequence};
+    if (!is_port_announced_ && is_call_source_(address.ip)) {
+      selector_.exclude_source(source);
     }
-    if (!packet || latched_port_ != source.port) {
+    if (!settings_ ||
+        (address.ip != settings_->host_ip && !(is_on_loopback_ && address.ip == INADDR_LOOPBACK)) ||
+        !selector_.accept_packet(source)) {
       continue;
     }
     last_packet_time_ = now;
@@ -128,10 +147,11 @@ void MediaStream::send_packet() {
     packet.payload_type = settings_->sent_payload_type;
     packet.payload = payload;
     const Bytes datagram = encode_rtp_packet(packet);
-    const sockaddr_in destination = runtime::to_socket_address(
-        {settings_->remote_address.ip, latched_port_.value_or(settings_->remote_address.port)});
-    sendto(socket_.get(), datagram.data(), datagram.size(), 0,
-           reinterpret_cast<const sockaddr*>(&destination), sizeof(destination));
+    for (const std::uint16_t port : selector_.list_destination_ports()) {
+      const sockaddr_in destination = runtime::to_socket_address({settings_->host_ip, port});
+      sendto(socket_.get(), datagram.data(), datagram.size(), 0,
+             reinterpret_cast<const sockaddr*>(&destination), sizeof(destination));
+    }
     ++next_header_.sequence;
   }
   next_header_.has_marker = !settings_->is_sending;
@@ -146,17 +166,19 @@ std::shared_ptr<MediaStream> MediaPool::open_stream(const UserAgentConfig& user_
                                                     std::uint32_t remote_ip,
                                                     MediaStream::FrameSender send_frame) {
   // The sources that receive_packets may accept.
-  runtime::Descriptor socket =
-      ports_.take_socket(runtime::read_boot_clock(), [&](std::uint32_t ip) {
-        return ip == remote_ip || ip == INADDR_LOOPBACK || user_agent.is_in_allowed_range(ip);
-      });
+  const auto is_call_source = [remote_ip, &user_agent](std::uint32_t ip) {
+    return ip == remote_ip || ip == INADDR_LOOPBACK || user_agent.is_trunk_source(ip);
+  };
+  runtime::Descriptor socket = ports_.take_socket(runtime::read_boot_clock(), is_call_source);
   if (!socket.is_open()) {
     return nullptr;
   }
   runtime::EventLoop& loop = workers_[stream_count_++ % workers_.size()].loop;
+  const RtpPortPool::Lease lease = ports_.get_lease(runtime::get_socket_address(socket).port);
   // Its timer belongs to `loop`, so it starts and is deleted there.
   std::shared_ptr<MediaStream> stream(
-      new MediaStream(loop, std::move(socket), std::move(send_frame)),
+      new MediaStream(loop, std::move(socket), lease, is_call_source,
+                      user_agent.trunk_address.has_value(), std::move(send_frame)),
       [&loop](MediaStream* unused) {
         unused->set_call(std::nullopt);
         loop.post([unused] { delete unused; });

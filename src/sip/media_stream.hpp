@@ -18,15 +18,18 @@ class MediaStream {
  public:
   using FrameSender = std::function<void(CallId, ByteView frame)>;
 
-  MediaStream(runtime::EventLoop& loop, runtime::Descriptor socket, FrameSender send_frame);
+  MediaStream(runtime::EventLoop& loop, runtime::Descriptor socket, const RtpPortPool::Lease& lease,
+              RtpPortPool::SourceFilter is_call_source, bool is_trunk, FrameSender send_frame);
 
-  std::uint16_t get_port() const;
-  /// RTP goes to, and comes from, only the IP of `settings.remote_address`. Behind a NAT the port
-  /// differs, so the first packet's port replaces the stated one.
+  const RtpPortPool::Lease& get_lease() const { return lease_; }
+  /// Call it before the first SDP that names the port. An earlier sender is not the other end.
+  void announce_port();
+  /// RTP goes to, and comes from, only `settings.host_ip`.
   void apply_settings(const MediaSettings& settings);
   /// Audio flows while the call and the settings are set.
   void set_call(std::optional<CallId> call_id);
   TimePoint get_last_packet_time();
+  std::optional<RtpSource> get_selected_source();
 
   void receive_frame(CallId call_id, std::uint32_t sequence, ByteView frame);
   void set_frame_size_max(std::size_t size);
@@ -39,6 +42,8 @@ class MediaStream {
   void send_packet();
 
   const runtime::Descriptor socket_;
+  const RtpPortPool::Lease lease_;
+  const RtpPortPool::SourceFilter is_call_source_;
   /// A phone's wildcard socket then sends from 127.0.0.1, whatever address its SIP comes from.
   const bool is_on_loopback_;
   const FrameSender send_frame_;
@@ -49,7 +54,8 @@ class MediaStream {
   std::mutex mutex_;
   std::optional<CallId> call_id_;
   std::optional<MediaSettings> settings_;
-  std::optional<std::uint16_t> latched_port_;
+  bool is_port_announced_ = false;
+  RtpSourceSelector selector_;
   std::optional<InboundTranscoder> inbound_;
   std::optional<OutboundTranscoder> outbound_;
   std::size_t frame_size_max_ = audio_frame_size_max;
@@ -69,6 +75,7 @@ class MediaPool {
                                            std::uint32_t remote_ip,
                                            MediaStream::FrameSender send_frame);
   void handle_tick(TimePoint now) { ports_.handle_tick(now); }
+  RtpPortPool& get_ports() { return ports_; }
 
  private:
   struct Worker {

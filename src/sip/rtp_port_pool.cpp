@@ -25,6 +25,10 @@ runtime::Descriptor open_position_file(const GatewayConfig& config) {
 
 off_t get_flag_offset(std::int64_t port) { return off_t{sizeof(std::uint16_t)} + port; }
 
+off_t get_record_offset(std::int64_t port, off_t record_size) {
+  return get_flag_offset(UINT16_MAX + 1) + port * record_size;
+}
+
 }  // namespace
 
 RtpPortPool::RtpPortPool(const GatewayConfig& config, TimePoint now)
@@ -35,19 +39,55 @@ RtpPortPool::RtpPortPool(const GatewayConfig& config, TimePoint now)
   last_port_ = is_stored && min <= port && port <= max
                    ? port
                    : min + static_cast<int>(crypto::SecureRandom().draw_below(max - min + 1));
-  // A long call may have held the next port of the rotation when the previous process ended.
-  bind_spare_ports(now, [this](std::int64_t candidate) { return !load_taken_flag(candidate); });
-  bind_spare_ports(now, [](std::int64_t /*candidate*/) { return true; });
+  load_records();
+  bind_spare_ports(now);
 }
 
-bool RtpPortPool::load_taken_flag(std::int64_t port) const {
-  std::uint8_t flag = 0;
-  return pread(position_file_.get(), &flag, 1, get_flag_offset(port)) == 1 && flag != 0;
+void RtpPortPool::load_records() {
+  const auto [min, max] = config_.rtp_ports;
+  for (std::int64_t port = min + min % 2; port <= max; port += 2) {
+    CallRecord& record = ports_[static_cast<std::uint16_t>(port)].record;
+    if (pread(position_file_.get(), &record, sizeof(record),
+              get_record_offset(port, sizeof(record))) != sizeof(record)) {
+      record = {};
+    }
+    std::uint8_t flag = 0;
+    if (record.serial == 0 && pread(position_file_.get(), &flag, 1, get_flag_offset(port)) == 1) {
+      record.serial = flag;
+    }
+    last_serial_ = std::max(last_serial_, record.serial);
+  }
 }
 
-void RtpPortPool::store_taken_flag(std::int64_t port, bool is_taken) const {
-  const std::uint8_t flag = is_taken ? 1 : 0;
-  std::ignore = pwrite(position_file_.get(), &flag, 1, get_flag_offset(port));
+// If the disk is full, only the next start lacks the record.
+void RtpPortPool::store_record(std::uint16_t port, const CallRecord& record) {
+  ports_.at(port).record = record;
+  std::ignore = pwrite(position_file_.get(), &record, sizeof(record),
+                       get_record_offset(port, sizeof(record)));
+}
+
+RtpPortPool::Lease RtpPortPool::get_lease(std::uint16_t port) const {
+  const CallRecord& record = ports_.at(port).record;
+  Lease lease{port, record.serial};
+  if (record.source_port != 0) {
+    lease.earlier_source = {{record.source_ip, static_cast<std::uint16_t>(record.source_port)},
+                            record.source_id,
+                            static_cast<std::uint16_t>(record.sequence)};
+  }
+  return lease;
+}
+
+void RtpPortPool::store_source(const Lease& lease, const RtpSource& source) {
+  if (get_serial(lease.port) == lease.serial) {
+    store_record(lease.port, {lease.serial, source.address.ip, source.source_id,
+                              source.address.port, source.sequence});
+  }
+}
+
+void RtpPortPool::confirm_end(const Lease& lease) {
+  if (get_serial(lease.port) == lease.serial) {
+    store_record(lease.port, ports_.at(lease.port).previous_record);
+  }
 }
 
 void RtpPortPool::SparePort::read_datagrams(TimePoint now) {
@@ -77,48 +117,57 @@ void RtpPortPool::handle_tick(TimePoint now) {
       port.read_datagrams(now);
     }
   }
-  const auto earlier_count = std::ssize(spare_ports_);
-  bind_spare_ports(now, [](std::int64_t /*candidate*/) { return true; });
-  for (auto port = std::next(spare_ports_.begin(), earlier_count); port != spare_ports_.end();
-       ++port) {
-    store_taken_flag(runtime::get_socket_address(port->socket).port, false);
-  }
+  bind_spare_ports(now);
 }
 
 runtime::Descriptor RtpPortPool::take_socket(TimePoint now, const SourceFilter& is_call_source) {
+  spare_ports_.sort([this](const SparePort& left, const SparePort& right) {
+    return get_serial(left.number) < get_serial(right.number);
+  });
   for (auto port = spare_ports_.begin(); port != spare_ports_.end(); ++port) {
     port->read_datagrams(now);
     if (port->observation_start_time + silence_duration_min <= now &&
         std::ranges::none_of(port->read_times_by_ip,
                              [&](const auto& entry) { return is_call_source(entry.first); })) {
       runtime::Descriptor socket = std::move(port->socket);
+      const std::uint16_t number = port->number;
       spare_ports_.erase(port);
-      const std::uint16_t number = runtime::get_socket_address(socket).port;
-      // If the disk is full, the next start only lacks the second precaution.
       std::ignore = pwrite(position_file_.get(), &number, sizeof(number), 0);
-      store_taken_flag(number, true);
+      PortState& state = ports_.at(number);
+      state.previous_record = state.record;
+      state.record.serial = ++last_serial_;
+      store_record(number, state.record);
       return socket;
     }
   }
   return {};
 }
 
-void RtpPortPool::bind_spare_ports(TimePoint now, const PortFilter& is_eligible) {
-  const auto [min, max] = config_.rtp_ports;
-  const std::int64_t first_port = min + min % 2;
+void RtpPortPool::bind_spare_ports(TimePoint now) {
+  const std::size_t spare_count =
+      std::min(std::max(spare_port_count_min, config_.calls_max), ports_.size());
+  if (spare_ports_.size() >= spare_count) {
+    return;
+  }
+  // By the quarantine, and then by the rotation.
+  std::vector<std::tuple<std::uint64_t, bool, std::uint16_t>> candidates;
+  candidates.reserve(ports_.size());
+  for (const auto& [port, state] : ports_) {
+    candidates.emplace_back(state.record.serial, port <= last_port_, port);
+  }
+  std::ranges::sort(candidates);
   runtime::Descriptor socket;
-  for (std::int64_t attempt_count = (max - first_port) / 2 + 1;
-       attempt_count > 0 && spare_ports_.size() < std::max(spare_port_count_min, config_.calls_max);
-       --attempt_count) {
+  for (const auto& [serial, is_wrapped, port] : candidates) {
     if (!socket.is_open()) {
       socket = runtime::open_socket(SOCK_DGRAM);
     }
-    const std::int64_t next_port = last_port_ - last_port_ % 2 + 2;
-    last_port_ = next_port <= max ? next_port : first_port;
-    if (is_eligible(last_port_) &&
-        runtime::bind_socket(socket,
-                             {config_.listen_address.ip, static_cast<std::uint16_t>(last_port_)})) {
-      spare_ports_.push_back({std::exchange(socket, {}), now});
+    // It fails for a port that is spare, or in a call.
+    if (runtime::bind_socket(socket, {config_.listen_address.ip, port})) {
+      last_port_ = port;
+      spare_ports_.push_back({std::exchange(socket, {}), port, now});
+    }
+    if (spare_ports_.size() == spare_count) {
+      return;
     }
   }
 }

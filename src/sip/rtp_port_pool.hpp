@@ -1,8 +1,10 @@
-// A phone that has missed the end of its call keeps sending, and behind a NAT its packets cannot be
-// told from those of another phone. So a call never gets a port to which its host already sends:
-// - A port is bound and observed for silence_duration_min before any SDP names it.
-// - Ports are used in rotation, which continues after a restart, because such a phone may be muted.
-//   A restart puts the ports that calls may have held behind the spare ones.
+// A phone that has missed the end of its call keeps sending, also much later if it is muted, and
+// behind a NAT its packets look like those of another phone. So:
+// - A port is in quarantine from the start of a call until the other end has confirmed the call's
+//   end. Such a port is taken only if no other is ready, the oldest first. A file records it.
+// - A port is bound and observed for silence_duration_min before any SDP names it. A call never
+//   gets one to which its host has sent in that time.
+// - The other ports are used in rotation, which continues after a restart.
 #pragma once
 
 #include <functional>
@@ -11,6 +13,7 @@
 #include "base/time.hpp"
 #include "runtime/descriptor.hpp"
 #include "sip/gateway_config.hpp"
+#include "sip/rtp_source_selector.hpp"
 
 namespace cedarline::sip {
 
@@ -23,6 +26,14 @@ class RtpPortPool {
 
   using SourceFilter = std::function<bool(std::uint32_t ip)>;
 
+  /// One call's use of a port.
+  struct Lease {
+    std::uint16_t port = 0;
+    std::uint64_t serial = 0;
+    /// Of the port's last call whose end is unconfirmed.
+    std::optional<RtpSource> earlier_source;
+  };
+
   /// config.state_directory must exist.
   RtpPortPool(const GatewayConfig& config, TimePoint now);
 
@@ -31,10 +42,33 @@ class RtpPortPool {
   /// Returns a bound socket with an empty queue, to which no address that passes `is_call_source`
   /// has sent for silence_duration_min. The descriptor is not open if there is none.
   runtime::Descriptor take_socket(TimePoint now, const SourceFilter& is_call_source);
+  /// For the `port` that take_socket has just returned.
+  Lease get_lease(std::uint16_t port) const;
+  /// Both do nothing once another call has taken the port.
+  void store_source(const Lease& lease, const RtpSource& source);
+  void confirm_end(const Lease& lease);
 
  private:
+  /// A call whose end is unconfirmed, as the file holds it.
+  struct CallRecord {
+    /// Rises with each call. 0 means that the port is not in quarantine.
+    std::uint64_t serial = 0;
+    std::uint32_t source_ip = 0;
+    std::uint32_t source_id = 0;
+    /// 0 if no source is known.
+    std::uint32_t source_port = 0;
+    std::uint32_t sequence = 0;
+  };
+
+  struct PortState {
+    CallRecord record;
+    /// confirm_end restores it.
+    CallRecord previous_record;
+  };
+
   struct SparePort {
     runtime::Descriptor socket;
+    std::uint16_t number = 0;
     /// Before it, datagrams may have gone unobserved.
     TimePoint observation_start_time;
     /// When a datagram of each recent source was last read.
@@ -43,17 +77,19 @@ class RtpPortPool {
     void read_datagrams(TimePoint now);
   };
 
-  using PortFilter = std::function<bool(std::int64_t port)>;
-
-  void bind_spare_ports(TimePoint now, const PortFilter& is_eligible);
-  bool load_taken_flag(std::int64_t port) const;
-  void store_taken_flag(std::int64_t port, bool is_taken) const;
+  void bind_spare_ports(TimePoint now);
+  void load_records();
+  void store_record(std::uint16_t port, const CallRecord& record);
+  std::uint64_t get_serial(std::uint16_t port) const { return ports_.at(port).record.serial; }
 
   const GatewayConfig& config_;
-  /// Holds the port that was last taken, and then one byte for each port: 1 from its take_socket
-  /// until handle_tick binds it again.
+  /// Holds the port that was last taken; one byte for each port, which version 0.3 has set to 1 for
+  /// a port in use; and a CallRecord for each port.
   const runtime::Descriptor position_file_;
-  /// The port that was last tried.
+  /// The even ones of rtp_ports.
+  std::map<std::uint16_t, PortState> ports_;
+  std::uint64_t last_serial_ = 0;
+  /// The port that was last bound.
   std::int64_t last_port_ = 0;
   /// In the order of the rotation.
   std::list<SparePort> spare_ports_;

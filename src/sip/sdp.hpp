@@ -22,6 +22,8 @@ struct MediaSettings {
   std::uint8_t received_payload_type = 0;
   bool is_sending = false;
   bool is_receiving = false;
+  /// The only IP that RTP goes to and comes from. The Dialog sets it.
+  std::uint32_t host_ip = 0;
 };
 
 class SdpNegotiator {

@@ -2,6 +2,8 @@
 
 #include <poll.h>
 
+#include <fstream>
+
 #include <gtest/gtest.h>
 
 #include "runtime/sockets.hpp"
@@ -41,7 +43,9 @@ class RtpPortPoolTest : public ::testing::Test {
   /// Takes the port before 20000, which is then the next one of a new pool.
   void restart_at_first_port() {
     pool.emplace(config, start_time);
-    for (int count = 0; count < 3 && take_port(silence) != config.rtp_ports.max; ++count) {
+    for (std::uint16_t port = 0; port != config.rtp_ports.max;) {
+      port = take_port(silence);
+      pool->confirm_end(pool->get_lease(port));
     }
     pool.emplace(config, start_time);
   }
@@ -86,12 +90,55 @@ TEST_F(RtpPortPoolTest, PortOfALongCallIsUsedLastAfterRestarts) {
       pool->take_socket(start_time + silence, [](std::uint32_t /*ip*/) { return false; });
   ASSERT_EQ(runtime::get_socket_address(long_call).port, 20'000);
   // Short calls advance the rotation to the long call's port.
-  ASSERT_EQ(take_port(silence), 20'002);
-  ASSERT_EQ(take_port(silence), 20'004);
+  for (const std::uint16_t port : {20'002, 20'004}) {
+    ASSERT_EQ(take_port(silence), port);
+    pool->confirm_end(pool->get_lease(port));
+  }
   pool->handle_tick(start_time + silence);
 
   long_call = {};
   pool.emplace(config, start_time);
+  pool.emplace(config, start_time);
+  for (const int expected : {20'002, 20'004, 20'000}) {
+    EXPECT_EQ(take_port(silence), expected);
+  }
+}
+
+TEST_F(RtpPortPoolTest, PortOfAnUnconfirmedEndIsTakenOnlyIfNoOtherIsReady) {
+  restart_at_first_port();
+  ASSERT_EQ(take_port(silence), 20'000);
+  pool->store_source(pool->get_lease(20'000), {{phone_ip, 50}, 7, 100});
+  for (int round = 1; round <= 10; ++round) {
+    if (round == 5) {
+      pool.emplace(config, start_time + round * 1s);
+    }
+    pool->handle_tick(start_time + round * 1s);
+    const std::uint16_t port = take_port(round * 1s + silence);
+    EXPECT_NE(port, 20'000);
+    pool->confirm_end(pool->get_lease(port));
+  }
+  pool->handle_tick(start_time + 20s);
+  const std::uint16_t second_port = take_port(21s);
+  EXPECT_EQ(second_port + take_port(21s), 20'002 + 20'004);
+  ASSERT_EQ(take_port(21s), 20'000);
+  const RtpPortPool::Lease lease = pool->get_lease(20'000);
+  EXPECT_EQ(lease.earlier_source.value().address, (Address{phone_ip, 50}));
+
+  // The end of this call says nothing about the earlier one.
+  pool->store_source(lease, {{phone_ip, 51}, 8, 1});
+  pool->confirm_end(lease);
+  pool.emplace(config, start_time);
+  ASSERT_EQ(take_port(silence), 20'000);
+  EXPECT_EQ(pool->get_lease(20'000).earlier_source.value().source_id, 7);
+  EXPECT_EQ(take_port(silence), second_port);
+}
+
+TEST_F(RtpPortPoolTest, PortThatVersion03HasFlaggedIsInQuarantine) {
+  std::string content(2 + 20'001, 0);
+  content[0] = 20'004 % 256;
+  content[1] = 20'004 / 256;
+  content.back() = 1;
+  std::ofstream(root.get_path() / "@rtp-port") << content;
   pool.emplace(config, start_time);
   for (const int expected : {20'002, 20'004, 20'000}) {
     EXPECT_EQ(take_port(silence), expected);

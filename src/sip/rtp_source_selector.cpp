@@ -1,0 +1,73 @@
+#include "sip/rtp_source_selector.hpp"
+
+#include <algorithm>
+
+namespace cedarline::sip {
+namespace {
+
+/// MAX_DROPOUT of RFC 3550, appendix A.1.
+constexpr std::uint16_t sequence_gap_max = 3000;
+
+bool is_continuation(const RtpSource& earlier, const RtpSource& later) {
+  const auto gap = static_cast<std::uint16_t>(later.sequence - earlier.sequence);
+  return later.source_id == earlier.source_id &&
+         (later.address == earlier.address || (gap > 0 && gap <= sequence_gap_max));
+}
+
+}  // namespace
+
+void RtpSourceSelector::exclude_source(const RtpSource& source) {
+  std::erase_if(excluded_sources_, [&](const RtpSource& excluded) {
+    return excluded.address == source.address && excluded.source_id == source.source_id;
+  });
+  if (excluded_sources_.size() < excluded_source_count_max) {
+    excluded_sources_.push_back(source);
+  }
+}
+
+void RtpSourceSelector::apply_description(const Address& stated_address, std::uint32_t host_ip) {
+  if (stated_address == stated_address_ && host_ip == host_ip_) {
+    is_replaceable_ = true;
+    return;
+  }
+  retired_address_ = selected_ ? std::optional(selected_->address) : std::nullopt;
+  is_retired_source_accepted_ =
+      selected_ && is_direct() && selected_->address.port != stated_address_.port;
+  selected_.reset();
+  stated_address_ = stated_address;
+  host_ip_ = host_ip;
+}
+
+bool RtpSourceSelector::accept_packet(const RtpSource& source) {
+  const bool is_stated = source.address.port == stated_address_.port;
+  const bool is_selected = selected_ && source.address == selected_->address;
+  if (!is_selected && !(is_stated && is_direct())) {
+    if (std::ranges::any_of(excluded_sources_, [&](const RtpSource& excluded) {
+          return is_continuation(excluded, source);
+        })) {
+      exclude_source(source);
+      return false;
+    }
+    if (!is_stated && source.address == retired_address_) {
+      return is_retired_source_accepted_ && !selected_;
+    }
+    if (!is_stated && selected_ && !is_replaceable_ && !is_continuation(*selected_, source)) {
+      return false;
+    }
+  }
+  selected_ = source;
+  is_replaceable_ = false;
+  return true;
+}
+
+std::vector<std::uint16_t> RtpSourceSelector::list_destination_ports() const {
+  if (!selected_ || selected_->address.port == stated_address_.port || (is_direct() && is_trunk_)) {
+    return {stated_address_.port};
+  }
+  if (is_direct()) {
+    return {stated_address_.port, selected_->address.port};
+  }
+  return {selected_->address.port};
+}
+
+}  // namespace cedarline::sip
