@@ -4,6 +4,7 @@ import contextlib
 import hashlib
 import itertools
 import json
+import math
 import re
 import secrets
 import socket
@@ -269,10 +270,22 @@ class UserAgent:
         return request
 
 
-def send_rtp(sender: socket.socket, destination: Address, sequences: Sequence[int]) -> None:
+def encode_pcmu_tone(frequency: int, amplitude: int) -> bytes:
+    """Return 20 ms of G.711 µ-law."""
+    def encode_sample(sample: int) -> int:
+        magnitude = abs(sample) + 0x84
+        exponent = magnitude.bit_length() - 8
+        return ~((0x80 if sample < 0 else 0) | exponent << 4 | magnitude >> exponent + 3 & 15) & 255
+
+    return bytes(encode_sample(round(amplitude * math.sin(2 * math.pi * frequency * index / 8000)))
+                 for index in range(160))
+
+
+def send_rtp(sender: socket.socket, destination: Address, sequences: Sequence[int],
+             payload: bytes = PCMU_SILENCE) -> None:
     for sequence in sequences:
         header = struct.pack("!BBHII", 0x80, 0, sequence, 160 * sequence, 1)
-        sender.sendto(header + PCMU_SILENCE, destination)
+        sender.sendto(header + payload, destination)
 
 
 def receive_datagrams(receiver: socket.socket, duration: float) -> Iterator[bytes]:

@@ -15,7 +15,8 @@ import pytest
 
 from driver import Network, Peer, connect_call, run_cedarline, wait_for_audio, wait_until
 from sip import (SIP_PASSWORD, Baresip, Gateway, SipMessage, UserAgent, compute_md5,
-                 create_accounts, format_line, format_phone, receive_datagrams, send_rtp)
+                 create_accounts, encode_pcmu_tone, format_line, format_phone, receive_datagrams,
+                 send_rtp)
 from test_voice import AMPLITUDE, FRAMES_PER_TONE, detect_tones, write_tones
 
 PHONE_TONES = [400, 600, 800]
@@ -328,22 +329,26 @@ def test_trunks_use_their_lines_within_the_limits(network: Network) -> None:
     dan.wait_for_event("call_ended", call_id=call_id, reason="rejected", cause="busy")
 
 
-def test_media_is_exchanged_only_with_the_phone(network: Network) -> None:
+def test_media_is_exchanged_only_with_the_phone(network: Network, tmp_path: Path) -> None:
     gateway = Gateway(network, format_phone("ann"))
-    bob = start_callee(network, "bob")
+    bob = start_callee(network, "bob", "--audio-output", tmp_path / "heard.wav")
     phone, other_host = UserAgent(network, "ann"), UserAgent(network, "ann", host_index=4)
     phone.dial("bob", body=phone.format_sdp(ip=other_host.ip))
     _, response = answer_dial(phone, bob)
     media_address = (gateway.address[0], response.media_port)
     assert len(phone.rtp_socket.recv(1500)) == 12 + 160
 
-    send_rtp(other_host.rtp_socket, media_address, range(20))
+    accepted_tone, refused_tone = (encode_pcmu_tone(tone, AMPLITUDE) for tone in (400, 800))
+    send_rtp(other_host.rtp_socket, media_address, range(20), refused_tone)
     for datagram in (b"", b"\x80", b"\xbf" * 20, b"\x80\x00" + bytes(2000)):
         phone.rtp_socket.sendto(datagram, media_address)
-    send_rtp(phone.rtp_socket, media_address, [100, 101, 101, 100, 102])
+    send_rtp(phone.rtp_socket, media_address, range(100, 110), accepted_tone)
+    send_rtp(phone.rtp_socket, media_address, [*6 * [109], *range(100, 106)], refused_tone)
+    send_rtp(phone.rtp_socket, media_address, range(110, 116), accepted_tone)
     assert not list(receive_datagrams(other_host.rtp_socket, 0.5))
-    wait_until(lambda: bob.get_status()["audio_frames_received"] >= 3)
-    assert bob.get_status()["audio_frames_received"] == 3
+    # bob's jitter buffer has played the tones once a second of silence has followed them.
+    frame_count = bob.get_status()["audio_frames_received"]
+    wait_until(lambda: bob.get_status()["audio_frames_received"] >= frame_count + 50)
 
     other_host.open_dialog("bob")
     other_host.dialog = phone.dialog
@@ -352,6 +357,9 @@ def test_media_is_exchanged_only_with_the_phone(network: Network) -> None:
     assert 503 in itertools.takewhile(lambda status: status != 481, (
         phone.run_request("OPTIONS").status for _ in range(1000)))
     bob.wait_for_event("call_ended")
+    assert bob.stop_process() == 0
+    tones = detect_tones(tmp_path / "heard.wav")
+    assert 400 in tones and 800 not in tones
 
 
 def connect_phone(network: Network, user: str, callee: Peer,
