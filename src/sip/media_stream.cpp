@@ -104,6 +104,11 @@ void MediaStream::process_interval(TimePoint now) {
   receive_packets(now);
   if (settings_ && call_id_) {
     send_packet();
+    if (settings_->is_receiving) {
+      send_frame_(*call_id_, inbound_->produce_frame());
+    } else {
+      inbound_->clear_buffer();
+    }
   }
 }
 
@@ -135,7 +140,7 @@ void MediaStream::receive_packets(TimePoint now) {
     }
     last_packet_time_ = now;
     if (call_id_ && settings_->is_receiving) {
-      inbound_->add_packet(now, *packet, [this](ByteView frame) { send_frame_(*call_id_, frame); });
+      inbound_->add_packet(now, *packet);
     }
   }
 }

@@ -13,7 +13,8 @@
 namespace cedarline::sip {
 
 /// The RTP socket and the audio of one call. Every 20 ms a media thread reads the packets that have
-/// arrived and sends one, so no sender can make it do more work. Its functions are thread-safe.
+/// arrived, and sends one packet and one frame, so no sender can make it do more work. Its
+/// functions are thread-safe.
 class MediaStream {
  public:
   using FrameSender = std::function<void(CallId, ByteView frame)>;

@@ -17,8 +17,10 @@ namespace {
 
 /// In seconds of audio. It covers a fast clock, and the burst that follows a stall of the network.
 constexpr Rate audio_duration_rate{.units_per_second = 1.05, .burst_units = 0.6};
-/// A longer gap is a pause, which the Cedarline user's jitter buffer handles.
+/// A longer gap is a pause, which produce_frame fills.
 constexpr int concealed_packet_count_max = 3;
+/// Buffered frames that so many intervals have not needed only add delay, and are dropped.
+constexpr int window_frame_count_max = 50;
 /// A sequence number further behind means that the sender has restarted (RFC 3550, appendix A.1).
 constexpr int reordered_packet_count_max = 100;
 /// An Opus packet whose one frame of 20 ms is empty. Its decoder conceals it (RFC 6716, 3.2.1).
@@ -47,8 +49,7 @@ InboundTranscoder::InboundTranscoder(PayloadFormat format)
   encoder_.reduce_complexity();
 }
 
-void InboundTranscoder::add_packet(TimePoint now, const RtpPacket& packet,
-                                   const FrameHandler& handle_frame) {
+void InboundTranscoder::add_packet(TimePoint now, const RtpPacket& packet) {
   // Every payload type takes sequence numbers.
   const std::optional<int> lost_count = advance_sequence(packet);
   const int sample_count =
@@ -57,17 +58,35 @@ void InboundTranscoder::add_packet(TimePoint now, const RtpPacket& packet,
       sample_count > rate_ * packet_duration_max / 1s) {
     return;
   }
-  for (int index = 0; *lost_count <= concealed_packet_count_max && index < *lost_count; ++index) {
-    append_samples(now, {}, sample_count);
+  const int concealed_count = std::exchange(concealed_sample_count_, 0);
+  const int missing_count = *lost_count <= concealed_packet_count_max
+                                ? std::max(*lost_count * sample_count - concealed_count, 0)
+                                : 0;
+  if (!duration_limiter_.try_consume(now, audio_duration_rate,
+                                     static_cast<double>(missing_count + sample_count) / rate_)) {
+    return;
   }
-  append_samples(now, packet.payload, sample_count);
+  if (missing_count > 0) {
+    append_samples({}, missing_count);
+  }
+  append_samples(packet.payload, sample_count);
+}
 
-  const std::size_t frame_size = audio::count_frame_samples(rate_);
-  audio::PcmView remaining = samples_;
-  for (; remaining.size() >= frame_size; remaining = remaining.subspan(frame_size)) {
-    handle_frame(encoder_.encode_frame(remaining.first(frame_size)));
+Bytes InboundTranscoder::produce_frame() {
+  const int frame_size = static_cast<int>(audio::count_frame_samples(rate_));
+  if (count_buffered_frames() == 0) {
+    append_samples({}, frame_size);
+    concealed_sample_count_ = std::min(concealed_sample_count_ + frame_size, rate_);
   }
-  samples_.erase(samples_.begin(), samples_.end() - std::ssize(remaining));
+  Bytes frame = encoder_.encode_frame(audio::PcmView(samples_).first(frame_size));
+  surplus_frame_count_ = std::min(surplus_frame_count_, count_buffered_frames() - 1);
+  std::ptrdiff_t removed_count = 1;
+  if (++window_frame_count_ == window_frame_count_max) {
+    window_frame_count_ = 0;
+    removed_count += static_cast<std::ptrdiff_t>(std::exchange(surplus_frame_count_, SIZE_MAX));
+  }
+  samples_.erase(samples_.begin(), samples_.begin() + removed_count * frame_size);
+  return frame;
 }
 
 std::optional<int> InboundTranscoder::advance_sequence(const RtpPacket& packet) {
@@ -80,11 +99,7 @@ std::optional<int> InboundTranscoder::advance_sequence(const RtpPacket& packet) 
   return std::max(distance - 1, 0);
 }
 
-void InboundTranscoder::append_samples(TimePoint now, ByteView payload, int sample_count) {
-  if (!duration_limiter_.try_consume(now, audio_duration_rate,
-                                     static_cast<double>(sample_count) / rate_)) {
-    return;
-  }
+void InboundTranscoder::append_samples(ByteView payload, int sample_count) {
   // What no decoder overwrites is silence.
   samples_.resize(samples_.size() + sample_count);
   std::int16_t* const output = &*(samples_.end() - sample_count);

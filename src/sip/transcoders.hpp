@@ -1,8 +1,6 @@
 // Conversion between RTP payloads and Cedarline's frames of 20 ms, without I/O.
 #pragma once
 
-#include <functional>
-
 #include "audio/codec.hpp"
 #include "base/rate_limiter.hpp"
 #include "sip/codecs.hpp"
@@ -12,25 +10,30 @@ namespace cedarline::sip {
 
 inline constexpr Duration packet_duration_max = 120ms;
 
-/// From SIP to Cedarline. Opus is encoded again too: a phone's variable frame sizes would reveal
-/// the speech to relays, and would not follow the low rate.
+/// From SIP to Cedarline. It yields one frame of a constant size in each interval, and so encodes
+/// Opus again too: the sizes, pauses and timing of a phone's packets would reveal the speech to
+/// relays, and would not follow the low rate.
 class InboundTranscoder {
  public:
-  using FrameHandler = std::function<void(ByteView frame)>;
-
   explicit InboundTranscoder(PayloadFormat format);
 
   const PayloadFormat& get_format() const { return format_; }
   void set_frame_size_max(std::size_t size) { encoder_.set_frame_size_max(size); }
   /// Conceals lost packets. Drops one that is late, malformed, of another payload type, or ahead of
   /// real time.
-  void add_packet(TimePoint now, const RtpPacket& packet, const FrameHandler& handle_frame);
+  void add_packet(TimePoint now, const RtpPacket& packet);
+  /// Call it every 20 ms. It conceals missing audio, which makes the buffer as long as the jitter.
+  Bytes produce_frame();
+  std::size_t count_buffered_frames() const {
+    return samples_.size() / audio::count_frame_samples(rate_);
+  }
+  void clear_buffer() { samples_.clear(); }
 
  private:
   /// Returns how many packets are missing before `packet`, or nothing if it is late.
   std::optional<int> advance_sequence(const RtpPacket& packet);
   /// An empty `payload` is concealed.
-  void append_samples(TimePoint now, ByteView payload, int sample_count);
+  void append_samples(ByteView payload, int sample_count);
 
   PayloadFormat format_;
   int rate_;
@@ -38,6 +41,11 @@ class InboundTranscoder {
   std::unique_ptr<OpusDecoder, decltype(&opus_decoder_destroy)> opus_decoder_;
   audio::Encoder encoder_;
   std::vector<std::int16_t> samples_;
+  /// By produce_frame, since the last packet.
+  int concealed_sample_count_ = 0;
+  /// The fewest frames that produce_frame has left in the buffer in the current window.
+  std::size_t surplus_frame_count_ = SIZE_MAX;
+  int window_frame_count_ = 0;
   RateLimiter duration_limiter_;
   std::optional<std::uint32_t> source_id_;
   std::uint16_t sequence_ = 0;

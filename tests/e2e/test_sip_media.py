@@ -134,3 +134,12 @@ def test_trunk_receives_on_the_port_of_its_sdp(network: Network) -> None:
     assert not any(receive_datagrams(sending_socket, 0.3))
     discard_datagrams(trunk.rtp_socket)
     wait_for_rtp(trunk.rtp_socket)
+
+
+def test_frames_continue_while_the_phone_suppresses_silence(network: Network) -> None:
+    gateway = Gateway(network, format_phone("ann"))
+    bob = start_callee(network, "bob")
+    phone = UserAgent(network, "ann")
+    phone.dial("bob")
+    send_rtp(phone.rtp_socket, (gateway.address[0], answer_dial(phone, bob)[1].media_port), [1])
+    wait_until(lambda: bob.get_status()["audio_frames_received"] >= 50)

@@ -16,8 +16,9 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     negotiator.create_offer(text.size() % 2 == 0);
     negotiator.apply_answer(text);
     if (const auto packet = sip::parse_rtp_packet(as_byte_view(text))) {
-      transcoder.add_packet(now, *packet, [](ByteView) {});
+      transcoder.add_packet(now, *packet);
     }
+    transcoder.produce_frame();
   }
   return 0;
 }

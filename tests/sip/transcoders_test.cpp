@@ -27,8 +27,10 @@ class InboundTranscoderTest : public ::testing::Test {
   /// Returns how many frames the packet has yielded.
   std::size_t add_packet(std::uint16_t sequence, const Bytes& payload, std::uint8_t type = 0) {
     frame_sizes.clear();
-    transcoder.add_packet(now, {.payload_type = type, .sequence = sequence, .payload = payload},
-                          [&](ByteView frame) { frame_sizes.push_back(frame.size()); });
+    transcoder.add_packet(now, {.payload_type = type, .sequence = sequence, .payload = payload});
+    while (transcoder.count_buffered_frames() > 0) {
+      frame_sizes.push_back(transcoder.produce_frame().size());
+    }
     return frame_sizes.size();
   }
 
@@ -73,6 +75,47 @@ TEST_F(InboundTranscoderTest, GivesOpusAConstantSize) {
   EXPECT_THAT(frame_sizes, Each(audio::encoded_frame_size));
   EXPECT_EQ(add_packet(2, {0x1b, 0x3f}), 0) << "63 frames of 60 ms";
   EXPECT_EQ(add_packet(3, {}), 0);
+}
+
+TEST_F(InboundTranscoderTest, PauseOfTheSenderYieldsFramesOfTheSameSize) {
+  for (const Codec codec : {Codec::pcmu, Codec::opus}) {
+    transcoder = InboundTranscoder({codec, 0});
+    for (std::uint16_t index = 0; index < 200; ++index, now += 20ms) {
+      if (index / 50 % 2 == 1) {
+        const Bytes payload = codec == Codec::pcmu ? payload_of_20_ms : Bytes{0x78};
+        transcoder.add_packet(now, {.sequence = index, .payload = payload});
+      }
+      EXPECT_EQ(transcoder.produce_frame().size(), audio::encoded_frame_size);
+      EXPECT_EQ(transcoder.count_buffered_frames(), 0);
+    }
+  }
+}
+
+TEST_F(InboundTranscoderTest, LostPacketIsConcealedOnce) {
+  add_packet(1, payload_of_20_ms);
+  transcoder.produce_frame();
+  EXPECT_EQ(add_packet(4, payload_of_20_ms), 2);
+}
+
+TEST_F(InboundTranscoderTest, BufferCoversTheJitterAndShrinksAfterAStall) {
+  std::uint16_t sequence = 0;
+  // Returns how many intervals have found the buffer empty.
+  const auto run_intervals = [&](int interval_count, int burst_size) {
+    int underflow_count = 0;
+    for (int index = 1; index <= interval_count; ++index, now += 20ms) {
+      for (int count = 0; index % burst_size == 0 && count < burst_size; ++count) {
+        transcoder.add_packet(now, {.sequence = ++sequence, .payload = payload_of_20_ms});
+      }
+      underflow_count += transcoder.count_buffered_frames() == 0 ? 1 : 0;
+      transcoder.produce_frame();
+    }
+    return underflow_count;
+  };
+  EXPECT_EQ(run_intervals(400, 4), 3);
+  run_intervals(20, 20);
+  EXPECT_EQ(transcoder.count_buffered_frames(), 19);
+  EXPECT_EQ(run_intervals(100, 1), 0);
+  EXPECT_EQ(transcoder.count_buffered_frames(), 0);
 }
 
 TEST(OutboundTranscoder, EachIntervalHasAPayloadOf20Milliseconds) {
