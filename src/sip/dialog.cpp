@@ -61,6 +61,7 @@ bool Dialog::create_leg(const tagi_t* tags) {
 
 void Dialog::receive_invite(Message request) {
   const sip_t& fields = *sip_object(request.get());
+  call_id_ = fields.sip_call_id->i_id;
   const std::array<tagi_t, 5> tags{{{SIPTAG_CALL_ID(fields.sip_call_id)},
                                     {SIPTAG_FROM(fields.sip_to)},
                                     {SIPTAG_TO(fields.sip_from)},
@@ -84,7 +85,9 @@ void Dialog::send_invite(const std::string& from, const std::string& to,
   state_ = State::outgoing;
   request_uri_ = request_uri;
   const Home home = create_home();
-  const std::array<tagi_t, 4> tags{{{SIPTAG_CALL_ID(sip_call_id_create(home.get(), nullptr))},
+  const sip_call_id_t* const call_id = sip_call_id_create(home.get(), nullptr);
+  call_id_ = call_id->i_id;
+  const std::array<tagi_t, 4> tags{{{SIPTAG_CALL_ID(call_id)},
                                     {SIPTAG_FROM_STR(from.c_str())},
                                     {SIPTAG_TO_STR(to.c_str())},
                                     {TAG_END()}}};
@@ -271,15 +274,19 @@ void Dialog::send_request(sip_method_t method, const sip_t* challenge) {
     return 0;
   };
   const bool is_invite = method == sip_method_invite;
-  sent_request_.reset(nta_outgoing_tcreate(
-      leg_.get(), handle_transaction_response, reinterpret_cast<nta_outgoing_magic_t*>(this),
-      URL_STRING_MAKE(route_.c_str()), method, method_name,
-      *request_uri != 0 ? URL_STRING_MAKE(request_uri) : nullptr,
-      SIPTAG_HEADER(reinterpret_cast<const sip_header_t*>(authorization)),
-      TAG_IF(is_invite, SIPTAG_CONTACT_STR(contact_.c_str())),
-      TAG_IF(is_invite, SIPTAG_ALLOW_STR(allowed_methods)),
-      TAG_IF(is_invite, SIPTAG_CONTENT_TYPE_STR(sdp_type)),
-      TAG_IF(is_invite, SIPTAG_PAYLOAD_STR(description_.c_str())), TAG_END()));
+  const auto create_transaction = [&] {
+    return nta_outgoing_tcreate(
+        leg_.get(), handle_transaction_response, reinterpret_cast<nta_outgoing_magic_t*>(this),
+        URL_STRING_MAKE(route_.c_str()), method, method_name,
+        *request_uri != 0 ? URL_STRING_MAKE(request_uri) : nullptr,
+        SIPTAG_HEADER(reinterpret_cast<const sip_header_t*>(authorization)),
+        TAG_IF(is_invite, SIPTAG_CONTACT_STR(contact_.c_str())),
+        TAG_IF(is_invite, SIPTAG_ALLOW_STR(allowed_methods)),
+        TAG_IF(is_invite, SIPTAG_CONTENT_TYPE_STR(sdp_type)),
+        TAG_IF(is_invite, SIPTAG_PAYLOAD_STR(description_.c_str())), TAG_END());
+  };
+  sent_request_ = is_invite ? context_.stack.start_invite(call_id_, route_, create_transaction)
+                            : ClientTransaction(create_transaction());
   if (!sent_request_) {
     close_dialog(500);
   }

@@ -93,6 +93,7 @@ class Dialog {
   ServerTransaction received_invite_;
   /// The only request of the gateway that awaits its response.
   ClientTransaction sent_request_;
+  std::string call_id_;
   /// Of the first INVITE; later requests go to the other end's Contact.
   std::string request_uri_;
   /// The SDP of the INVITE in progress, or of its acceptance.

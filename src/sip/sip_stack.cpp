@@ -91,6 +91,9 @@ SipStack::SipStack(const Address& address, RequestHandler handle_request)
     Message message(raw_message);
     if (fields->sip_request != nullptr && fields->sip_request->rq_method != sip_method_ack) {
       reinterpret_cast<SipStack*>(self)->handle_request_(std::move(message));
+    } else if (fields->sip_status != nullptr && fields->sip_status->st_status / 100 == 2 &&
+               fields->sip_cseq->cs_method == sip_method_invite) {
+      reinterpret_cast<SipStack*>(self)->end_forked_dialog(std::move(message));
     }
     return 0;
   };
@@ -138,6 +141,38 @@ void SipStack::reply_statelessly(Message request, int status, const std::string&
 ServerTransaction SipStack::create_transaction(Message request, nta_leg_t* dialog) {
   return ServerTransaction(
       nta_incoming_create(agent_.get(), dialog, request.release(), nullptr, TAG_END()));
+}
+
+// A user agent's transaction would send that ACK and BYE itself, to the host that the response's
+// Record-Route or Contact names. A transaction keeps the role that the agent had at its creation.
+ClientTransaction SipStack::start_invite(const std::string& call_id, const std::string& route,
+                                         const std::function<nta_outgoing_t*()>& create) {
+  if (invite_routes_.size() == invite_route_count_max) {
+    invite_routes_.pop_back();
+  }
+  invite_routes_.push_front({call_id, route});
+  nta_agent_set_params(agent_.get(), NTATAG_UA(0), TAG_END());
+  ClientTransaction transaction(create());
+  nta_agent_set_params(agent_.get(), NTATAG_UA(1), TAG_END());
+  return transaction;
+}
+
+void SipStack::end_forked_dialog(Message response) {
+  const sip_t& fields = *sip_object(response.get());
+  const auto entry = std::ranges::find(invite_routes_, std::string_view(fields.sip_call_id->i_id),
+                                       &InviteRoute::call_id);
+  if (entry == invite_routes_.end() || entry->forked_answer_count == forked_answer_count_max ||
+      fields.sip_via == nullptr || fields.sip_via->v_branch == nullptr ||
+      nta_leg_by_dialog(agent_.get(), nullptr, fields.sip_call_id, fields.sip_to->a_tag, nullptr,
+                        fields.sip_from->a_tag, nullptr) != nullptr) {
+    return;
+  }
+  ++entry->forked_answer_count;
+  nta_agent_set_params(agent_.get(), NTATAG_DEFAULT_PROXY(entry->route.c_str()), TAG_END());
+  if (msg_t* const message = response.release(); nta_msg_ackbye(agent_.get(), message) != 0) {
+    msg_destroy(message);
+  }
+  nta_agent_set_params(agent_.get(), NTATAG_DEFAULT_PROXY(nullptr), TAG_END());
 }
 
 Address get_source_address(msg_t* message) {

@@ -3,6 +3,7 @@
 #include <sofia-sip/msg.h>
 #include <sofia-sip/nta.h>
 
+#include <deque>
 #include <functional>
 #include <memory>
 #include <mutex>
@@ -44,10 +45,29 @@ class SipStack {
   /// Only for the handler's request, during its call. `dialog` may be null.
   ServerTransaction create_transaction(Message request, nta_leg_t* dialog);
 
+  /// Calls `create`, which sends an INVITE with `call_id` to `route`. A 2xx response that starts a
+  /// further dialog gets an ACK and a BYE, at `route` too.
+  ClientTransaction start_invite(const std::string& call_id, const std::string& route,
+                                 const std::function<nta_outgoing_t*()>& create);
+
  private:
+  /// Of the latest INVITE requests. An entry is needed for about two minutes.
+  static constexpr std::size_t invite_route_count_max = 8192;
+  /// For each entry, with the repeated responses.
+  static constexpr int forked_answer_count_max = 32;
+
+  struct InviteRoute {
+    std::string call_id;
+    std::string route;
+    int forked_answer_count = 0;
+  };
+
   void run_posted_callbacks();
+  /// Takes a 2xx response to an INVITE that no transaction has accepted.
+  void end_forked_dialog(Message response);
 
   RequestHandler handle_request_;
+  std::deque<InviteRoute> invite_routes_;
   runtime::Descriptor wakeup_descriptor_;
   std::mutex mutex_;
   std::vector<std::function<void()>> posted_callbacks_;

@@ -179,6 +179,27 @@ def test_outcomes_of_a_call_to_sip(network: Network) -> None:
     assert gateway.process.wait(30) == 0
 
 
+@pytest.mark.parametrize("header", ["Contact", "Record-Route"])
+def test_forked_answer_is_ended_through_the_phone(network: Network, header: str) -> None:
+    Gateway(network, format_phone("ann"))
+    bob = start_callee(network, "bob")
+    phone, other_host = register_phone(network, "ann"), UserAgent(network, "ann", host_index=4)
+    call_id = bob.run_command("call", user="ann")["call_id"]
+    invite = phone.accept_request("INVITE", phone.format_sdp())
+    bob.wait_for_event("call_connected", call_id=call_id)
+    # A repeated response gets the ACK again, and ends nothing.
+    phone.respond(invite, 200, phone.format_sdp())
+    assert phone.socket.recv(65_536).startswith(b"ACK")
+    for tag in ("second", "third"):
+        phone.respond(invite, 200, phone.format_sdp(), To=f"{invite.headers['To']};tag={tag}",
+                      **{header: f"<sip:{other_host.host};lr>"})
+        for method in ("ACK", "BYE"):
+            assert phone.wait_for_message(method).headers["To"].endswith(f";tag={tag}")
+    assert not list(receive_datagrams(other_host.socket, 0.2))
+    assert not bob.list_events("call_ended")
+    assert phone.run_request("BYE").status == 200
+
+
 def test_hold_is_forwarded_both_ways(network: Network, tmp_path: Path) -> None:
     write_phone_input(tmp_path / "phone.wav", 8000, 1)
     gateway = Gateway(network, format_phone("ann") + format_phone("amy"))
