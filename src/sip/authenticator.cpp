@@ -43,9 +43,10 @@ Authenticator::Authenticator(const GatewayConfig& config, TimePoint now,
       nonce_key_(nonce_key),
       request_limiters_(config.user_agents.size()) {
   for (std::size_t index = 0; index < config.user_agents.size(); ++index) {
-    if (config.user_agents[index].sip_user.empty()) {
-      address_trunk_indices_.push_back(index);
-    } else {
+    if (config.user_agents[index].trunk_address) {
+      trunk_indices_.push_back(index);
+    }
+    if (!config.user_agents[index].sip_user.empty()) {
       indices_by_sip_user_[absl::AsciiStrToLower(config.user_agents[index].sip_user)] = index;
     }
   }
@@ -67,14 +68,43 @@ std::string Authenticator::format_nonce_time(TimePoint time) const {
   return fmt::format("{:012x}", (std::max(time, start_time_) - start_time_) / 1ms);
 }
 
+// A trunk's `address` outranks its IP, and that outranks a range, which phones and other trunks may
+// share. Any doubt leads to a challenge.
+std::optional<std::size_t> Authenticator::find_address_trunk(const Address& source,
+                                                             const std::string& method,
+                                                             const std::string& from_user) const {
+  enum class Match : std::uint8_t { none, range, ip, address };
+  Match best_match = Match::none;
+  std::optional<std::size_t> best_index;
+  for (const std::size_t index : trunk_indices_) {
+    const UserAgentConfig& trunk = config_.user_agents[index];
+    Match match = trunk.is_in_allowed_range(source.ip) ? Match::range : Match::none;
+    if (trunk.trunk_address->ip == source.ip) {
+      match = trunk.trunk_address == source ? Match::address : Match::ip;
+    }
+    if (match >= best_match) {
+      best_index = match > best_match ? std::optional(index) : std::nullopt;
+      best_match = match;
+    }
+  }
+  if (!best_index || !config_.user_agents[*best_index].sip_user.empty()) {
+    return std::nullopt;
+  }
+  const auto sender = indices_by_sip_user_.find(from_user);
+  const bool may_be_phone =
+      method == "REGISTER" ||
+      (sender != indices_by_sip_user_.end() && !config_.user_agents[sender->second].trunk_address);
+  return best_match == Match::address ||
+                 (config_.user_agents[*best_index].is_in_allowed_range(source.ip) && !may_be_phone)
+             ? best_index
+             : std::nullopt;
+}
+
 Authenticator::Decision Authenticator::authenticate_request(
     TimePoint now, const Address& source, const std::string& method,
-    const std::optional<DigestCredentials>& credentials) {
-  for (const std::size_t index : address_trunk_indices_) {
-    const UserAgentConfig& trunk = config_.user_agents[index];
-    if (trunk.trunk_address == source || trunk.is_in_allowed_range(source.ip)) {
-      return admit_request(now, index);
-    }
+    const std::optional<DigestCredentials>& credentials, const std::string& from_user) {
+  if (const auto index = find_address_trunk(source, method, from_user)) {
+    return admit_request(now, *index);
   }
   if (!credentials) {
     return {Verdict::needs_credentials};
@@ -117,9 +147,7 @@ std::optional<std::size_t> Authenticator::verify_credentials(
     return std::nullopt;
   }
   const UserAgentConfig& user_agent = config_.user_agents[entry->second];
-  const bool is_source_allowed = !user_agent.trunk_address ||
-                                 user_agent.trunk_address->ip == source.ip ||
-                                 user_agent.is_in_allowed_range(source.ip);
+  const bool is_source_allowed = !user_agent.trunk_address || user_agent.is_trunk_source(source.ip);
   const bool is_response_correct = is_equal_in_constant_time(
       credentials.response,
       compute_digest_response(credentials, config_.realm, user_agent.sip_password, method));

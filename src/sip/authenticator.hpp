@@ -52,10 +52,15 @@ class Authenticator {
   Authenticator(const GatewayConfig& config, TimePoint now, const ByteArray<32>& nonce_key);
 
   std::string create_nonce(TimePoint now, std::uint32_t source_ip);
+  /// `from_user` is the user part of From, in lower case.
   Decision authenticate_request(TimePoint now, const Address& source, const std::string& method,
-                                const std::optional<DigestCredentials>& credentials);
+                                const std::optional<DigestCredentials>& credentials,
+                                const std::string& from_user = "");
 
  private:
+  /// Returns the trunk without credentials that alone can have sent the request.
+  std::optional<std::size_t> find_address_trunk(const Address& source, const std::string& method,
+                                                const std::string& from_user) const;
   std::string sign_nonce(std::string_view prefix, std::uint32_t source_ip) const;
   std::string format_nonce_time(TimePoint time) const;
   std::optional<std::size_t> verify_credentials(const Address& source, const std::string& method,
@@ -68,7 +73,7 @@ class Authenticator {
   const ByteArray<32> nonce_key_;
   std::uint64_t nonce_count_ = 0;
   std::map<std::string, std::size_t> indices_by_sip_user_;
-  std::vector<std::size_t> address_trunk_indices_;
+  std::vector<std::size_t> trunk_indices_;
   /// The highest count that each nonce has been accepted with. Nonces sort by their time.
   std::map<std::string, std::uint32_t> counts_by_nonce_;
   std::map<std::uint32_t, RateLimiter> failure_limiters_;

@@ -50,7 +50,9 @@ class Gateway {
         line->handle_tick(now);
       }
       while (runtime::read_boot_clock() < now + tick_interval) {
-        stack_.run_step(now + tick_interval + 1ms - runtime::read_boot_clock());
+        // Sofia waits without a limit after a negative timeout.
+        stack_.run_step(std::max<Duration>(now + tick_interval - runtime::read_boot_clock(), {}) +
+                        1ms);
       }
     }
   }
@@ -92,8 +94,10 @@ class Gateway {
     const TimePoint now = runtime::read_boot_clock();
     const Address source = get_source_address(request.get());
     const auto credentials = find_credentials(request.get(), config_.realm);
-    const auto [verdict, index] = authenticator_.authenticate_request(
-        now, source, sip_object(request.get())->sip_request->rq_method_name, credentials);
+    const sip_t& fields = *sip_object(request.get());
+    const auto [verdict, index] =
+        authenticator_.authenticate_request(now, source, fields.sip_request->rq_method_name,
+                                            credentials, get_url_user(fields.sip_from->a_url));
     if (verdict == Verdict::accepted) {
       route_request(std::move(request), index);
     } else if (verdict == Verdict::needs_credentials || verdict == Verdict::stale_nonce) {

@@ -91,5 +91,33 @@ TEST_F(AuthenticatorTest, TrunkIsKnownByItsAddressesAndLimitedByItsLines) {
   EXPECT_EQ(authenticate_address({100, 5060}), too_many_requests);
 }
 
+TEST(Authenticator, SharedRangeGivesNoRequestToTheWrongTrunk) {
+  const GatewayConfig config{
+      .user_agents = {
+          {.trunk_address = Address{101, 5060}, .allowed_ranges = {{100, 199}}, .lines = {{}}},
+          {.trunk_address = Address{102, 5060}, .allowed_ranges = {{100, 149}}, .lines = {{}}},
+          {.sip_user = "pbx", .trunk_address = Address{160, 5060}, .lines = {{}}},
+          {.sip_user = "ann", .lines = {{}}}}};
+  Authenticator authenticator(config, {}, {1});
+  // Returns -1 for a challenge.
+  const auto find_sender = [&](Address source, const std::string& from_user = "100",
+                               const std::string& method = "INVITE") {
+    const auto [verdict, index] =
+        authenticator.authenticate_request({}, source, method, std::nullopt, from_user);
+    EXPECT_TRUE(verdict == accepted || verdict == needs_credentials);
+    return verdict == accepted ? static_cast<int>(index) : -1;
+  };
+  EXPECT_EQ(find_sender({101, 5060}), 0);
+  EXPECT_EQ(find_sender({102, 5060}), 1);
+  EXPECT_EQ(find_sender({102, 40'000}), 1);
+  EXPECT_EQ(find_sender({103, 5060}), -1) << "both ranges have it";
+  EXPECT_EQ(find_sender({150, 5060}), 0);
+  EXPECT_EQ(find_sender({160, 5060}), -1) << "a trunk with credentials";
+  EXPECT_EQ(find_sender({160, 40'000}), -1);
+  EXPECT_EQ(find_sender({150, 5060}, "ann"), -1) << "a phone";
+  EXPECT_EQ(find_sender({150, 5060}, "other", "REGISTER"), -1);
+  EXPECT_EQ(find_sender({101, 5060}, "ann"), 0);
+}
+
 }  // namespace
 }  // namespace cedarline::sip
