@@ -51,6 +51,19 @@ Result<> normalize_arguments(Command& command) {
   return command.kind == sign_in ? check_credential(command) : Result<>();
 }
 
+/// Takes a set_mute for a `call` among the commands in `waiting`, which then starts with that mute.
+bool try_mute_waiting_call(auto& waiting, const Command& command) {
+  bool is_found = false;
+  for (auto& entry : waiting) {
+    if (entry.command.kind == call && entry.command.call_id == command.call_id &&
+        command.call_id != CallId{}) {
+      entry.command.is_muted = command.is_muted;
+      is_found = true;
+    }
+  }
+  return is_found;
+}
+
 }  // namespace
 
 void CommandQueue::add_command(TimePoint now, CommandId id, Command command,
@@ -58,7 +71,9 @@ void CommandQueue::add_command(TimePoint now, CommandId id, Command command,
   const Result<> validity = normalize_arguments(command);
   if (!validity && command.kind != sign_in) {
     context_.fail_command(id, validity.error());
-  } else if (command.kind == hang_up && try_cancel_call(command.call_id)) {
+  } else if ((command.kind == hang_up && try_cancel_call(command.call_id)) ||
+             (command.kind == set_mute && !state_->waiting.empty() &&
+              try_mute_waiting_call(state_.get_mutable().waiting, command))) {
     context_.observer.handle_reply(id, {});
   } else if (is_immediate(command.kind)) {
     owner_.start_command(now, id, std::move(command), now - arrival_time);

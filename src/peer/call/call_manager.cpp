@@ -120,7 +120,10 @@ Result<> CallManager::place_call(TimePoint now, CommandId id, const Command& com
   context_.update_attachment_rtt(now);
   calls_.push_back(std::make_unique<OutgoingCall>(context_, now, id, call_id, command.user));
   context_.active_call = calls_.back().get();
-  return {};
+  // The CommandQueue sets it for a dial that was muted while it waited.
+  return command.is_muted ? context_.active_call->apply_control(
+                                {.kind = CommandKind::set_mute, .is_muted = true})
+                          : Result<>();
 }
 
 void CallManager::control_call(TimePoint now, CommandId id, const Command& command) {

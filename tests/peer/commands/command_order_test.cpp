@@ -195,6 +195,24 @@ TEST_F(CommandOrderTest, HangUpCancelsACallThatWaitsForASignIn) {
               ElementsAre(ok, ErrorCode::cancelled, ok));
 }
 
+TEST_F(CommandOrderTest, MuteAppliesToACallThatWaitsForASignIn) {
+  add_supernode();
+  add_user("carl");
+  network.run_for(15s);
+  for (const bool is_muted : {true, false}) {
+    WholePeer& device = add_peer();
+    EXPECT_THAT(
+        run_together(device, {make_sign_in(is_muted ? "ann" : "bob"),
+                              {.kind = call, .user = "carl", .call_id = CallId{7}},
+                              {.kind = set_mute, .call_id = CallId{7}, .is_muted = true},
+                              {.kind = set_mute, .call_id = CallId{7}, .is_muted = is_muted}}),
+        Each(ok));
+    EXPECT_EQ(device.get_status().is_call_muted, is_muted);
+    device.run_command({.kind = hang_up, .call_id = CallId{7}});
+    network.run_for(1s);
+  }
+}
+
 TEST_F(CommandOrderTest, WriteAfterAnInvalidSignInDoesNotReachAnEarlierOneThatRetries) {
   for (const char* user : {"carl", "ann"}) {
     WholePeer& device = add_user("ann");
