@@ -58,6 +58,10 @@ proto::PoolMember RoleReportService::build_member(TimePoint now, UserId user, co
     copy.set_witness_key(report.witness_key());
     copy.set_uplink_kbps(report.uplink_kbps());
     copy.set_state_location(report.state_location());
+    // The report takes effect only if its session is the row's.
+    const auto lock = context_.state.lock_for_reading();
+    const SessionRow* row = context_.state.get_sessions().find_row(user);
+    member.set_login_epoch(row != nullptr ? row->epoch : 0);
   }
   const Address target = wire::to_address(report.audit().target());
   const std::int64_t period = get_audit_period(now);

@@ -66,6 +66,7 @@ RosterMonitor::RosterMonitor(TimePoint now, const RosterTable& table,
                        .user = UserId{member.user()},
                        .address = wire::to_address(member.ipv4_address()),
                        .state_location = member.state_location(),
+                       .login_epoch = member.login_epoch(),
                        .due_time = now,
                        .table_progress_time = now};
   }
@@ -182,6 +183,7 @@ void RosterMonitor::poll_member(TimePoint now, std::size_t member_index, const I
           inputs.state.get_pool().get_witness_candidates().find_candidate(member.user);
       candidate != nullptr && candidate->key == member.key) {
     member.address = candidate->address;
+    member.login_epoch = candidate->login_epoch;
   }
   if (!add_table_directives(now, member_index, inputs, output)) {
     add_directive(member_index, build_directive(member_index, ++last_nonce_), output);

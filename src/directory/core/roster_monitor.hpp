@@ -20,6 +20,8 @@ struct MemberState {
   /// The latest that a role report has proved.
   Address address;
   std::uint64_t state_location = 0;
+  /// The latest under which a role report has offered the key; 0 if it is unknown.
+  std::uint32_t login_epoch = 0;
   /// When this replica learnt from the log that the key is lost.
   std::optional<TimePoint> erasure_time;
   /// Its last signature has expired since, and it is absent. That stands for any acknowledgement.

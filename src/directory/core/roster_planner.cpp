@@ -28,6 +28,8 @@ constexpr Backoff creation_backoff{5s, 160s};
 constexpr Duration table_progress_timeout = 2min;
 /// Longer than a candidate's report stays current, so a stopped peer is not chosen again.
 constexpr Duration exclusion_duration = 90s;
+/// A replica that has run this long has a role report of every candidate.
+constexpr Duration candidate_discovery_time = 90s;
 /// A choice among a sample of this size holds the state's lock for about 1 ms.
 constexpr std::size_t options_max = 4096;
 /// Half of a map's limit, because a parent stays in it until both halves have a roster.
@@ -49,6 +51,25 @@ bool is_absent_for(const MemberState& member, TimePoint now, Duration duration) 
   return member.is_absent() && now - member.unanswered_since >= duration;
 }
 
+/// A sign-out, takeover, password change, suspension or deletion ends a login.
+bool is_login_current(const ReplicatedState& state, UserId user, std::uint32_t login_epoch) {
+  const SessionRow* row = state.get_sessions().find_row(user);
+  return row != nullptr && row->session_id != 0 && (login_epoch == 0 || login_epoch == row->epoch);
+}
+
+/// Returns whether `member` must leave even if no other peer can replace it.
+bool is_disqualified(const ReplicatedState& state, const MemberState& member) {
+  if (state.get_settings().is_banned(member.user, member.address)) {
+    return true;
+  }
+  if (is_login_current(state, member.user, member.login_epoch)) {
+    return false;
+  }
+  const auto account = state.get_accounts().find_account(member.user);
+  return state.get_accounts().was_deleted(member.user) ||
+         (account && account->attributes.is_suspended());
+}
+
 proto::RosterCommand build_creation(const ReplicatedState& state, const UserRange& range,
                                     std::span<const MemberOption> members) {
   proto::RosterCommand command;
@@ -60,6 +81,7 @@ proto::RosterCommand build_creation(const ReplicatedState& state, const UserRang
     *member.mutable_key() = as_string_view(option.candidate.key);
     member.set_user(to_underlying(option.candidate.user));
     member.set_state_location(option.candidate.state_location);
+    member.set_login_epoch(option.candidate.login_epoch);
     member.set_ipv4_address(option.candidate.address.to_integer());
   }
   return command;
@@ -91,13 +113,16 @@ std::vector<MemberOption> list_incumbents(TimePoint now, const ReplicatedState& 
       monitor.count_members(&MemberState::is_absent) * 2 < witness::roster_size;
   std::vector<MemberOption> options;
   for (const MemberState& member : monitor.get_members()) {
+    if (is_disqualified(state, member)) {
+      continue;
+    }
     const WitnessCandidate* reported = pool.get_witness_candidates().find_candidate(member.user);
     const bool has_other_key = reported != nullptr && reported->key != member.key;
     const bool has_left = is_absent_for(member, now, is_urgent ? 0s : absence_max) &&
                           (trusts_silence || reported == nullptr || !pool.is_available(*reported));
     const bool has_failed = has_left || member.is_erased || (has_other_key && member.is_absent()) ||
                             pool.get_listing(member.address) == Listing::evicted ||
-                            state.get_settings().is_banned(member.user, member.address);
+                            !is_login_current(state, member.user, member.login_epoch);
     WitnessCandidate candidate =
         reported != nullptr ? *reported
                             : WitnessCandidate{.user = member.user,
@@ -105,6 +130,7 @@ std::vector<MemberOption> list_incumbents(TimePoint now, const ReplicatedState& 
                                                .uptime = pool.get_observed_uptime(member.user)};
     candidate.key = member.key;
     candidate.state_location = member.state_location;
+    candidate.login_epoch = member.login_epoch;
     candidate.address = member.address;
     options.push_back({candidate, has_failed ? Membership::failed : Membership::incumbent});
   }
@@ -212,6 +238,7 @@ std::vector<MemberOption> RosterPlanner::list_options(const View& view, const Us
     const WitnessCandidate& candidate = candidates[(offset + index) % candidates.size()];
     if (pool.is_available(candidate) && !used_keys.contains(candidate.key) &&
         !exclusions_.contains(candidate.key) &&
+        is_login_current(view.state, candidate.user, candidate.login_epoch) &&
         !view.state.get_settings().is_banned(candidate.user, candidate.address)) {
       options.push_back({candidate});
     }
@@ -267,13 +294,17 @@ std::optional<proto::RosterCommand> RosterPlanner::review_roster(const View& vie
   const std::vector<MemberOption> members = select_members(options, witness::roster_size);
   const std::size_t new_count = count_options(members, Membership::none);
   const std::size_t failed_count = count_options(members, Membership::failed);
-  if (members.size() < witness::roster_size) {
-    return std::nullopt;
-  }
-  if (failed_count >= risky_member_count && monitor.count_members([&](const MemberState& member) {
+  const bool can_have_successor = members.size() == witness::roster_size &&
+                                  witness::roster_size - failed_count >= witness::fence_quorum;
+  const bool has_disqualified_member = std::ranges::any_of(
+      monitor.get_members(), std::bind_front(is_disqualified, std::cref(view.state)));
+  const bool has_pool_shrunk =
+      failed_count >= risky_member_count && monitor.count_members([&](const MemberState& member) {
         return is_absent_for(member, view.now, absence_max);
-      }) >= risky_member_count) {
-    // The pool has shrunk. A retirement is possible only while a quorum is left.
+      }) >= risky_member_count;
+  if (has_pool_shrunk ||
+      (has_disqualified_member && !can_have_successor && age >= candidate_discovery_time)) {
+    // A retirement is possible only while a quorum is left.
     proto::RosterCommand command;
     command.set_position(roster.position());
     command.set_start_retirement(true);
@@ -286,8 +317,8 @@ std::optional<proto::RosterCommand> RosterPlanner::review_roster(const View& vie
                             count_serving_members(options) >= risky_member_count) ||
                            (age >= improvement_interval &&
                             (new_count >= small_improvement_size || has_moved_member(monitor)));
-  if (witness::roster_size - failed_count < witness::fence_quorum ||
-      (!splits && !is_improved && own_range == get_range(roster) &&
+  if (!can_have_successor ||
+      (!splits && !is_improved && !has_disqualified_member && own_range == get_range(roster) &&
        failed_count == count_options(options, Membership::failed))) {
     return std::nullopt;
   }

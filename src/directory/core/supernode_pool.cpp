@@ -91,7 +91,8 @@ void SupernodePool::update_witness_candidate(const Member& member,
     candidate = {.user = member.user,
                  .key = *key,
                  .uplink_kbps = report.report().uplink_kbps(),
-                 .state_location = report.report().state_location()};
+                 .state_location = report.report().state_location(),
+                 .login_epoch = report.login_epoch()};
   } else if (const WitnessCandidate* known = report.omits_witness_offer()
                                                  ? witness_candidates_.find_candidate(member.user)
                                                  : nullptr) {
@@ -118,6 +119,7 @@ void SupernodePool::abbreviate_report(Random& random, UserId user,
   fields.clear_witness_key();
   fields.clear_uplink_kbps();
   fields.clear_state_location();
+  report.clear_login_epoch();
   report.set_omits_witness_offer(true);
 }
 

@@ -24,6 +24,8 @@ struct WitnessCandidate {
   Duration report_time{};
   /// See proto::RoleReport.
   std::uint64_t state_location = 0;
+  /// Of the session that has offered the key; 0 if it is unknown.
+  std::uint32_t login_epoch = 0;
 };
 
 /// One entry for each account. A full table tends to keep the longest uptimes.

@@ -67,6 +67,7 @@ class ScriptedWitness final : public Node {
   Role role = Role::candidate;
   std::uint64_t session_id = 1;
   std::uint64_t state_location = 0;
+  std::uint32_t login_epoch = 1;
   /// By history number.
   std::map<std::uint32_t, Table> tables;
   std::map<witness::RosterId, Membership> memberships;
@@ -270,6 +271,7 @@ struct RosterWorld : DirectoryWorld, private Node {
       directory::proto::RoleReport& report = *command.mutable_report_role()->mutable_report();
       report.set_role(to_underlying(witness.role));
       report.set_state_location(witness.state_location);
+      command.mutable_report_role()->set_login_epoch(witness.login_epoch);
       report.set_primary_client_count(primary_client_count);
       *report.mutable_witness_key() = as_string_view(witness.keys.public_key);
       if (wire::Writer writer; witness.is_running()) {
