@@ -76,17 +76,20 @@ struct SignInCommand {
   /// The counter of a resume, or the generation that a password sign-in expects.
   std::uint32_t condition = 0;
   LocationHint hint{};
-  /// Only of a password sign-in: when the user gave the command.
+  /// Only of a password sign-in: the latest time at which the user can have given the command, and
+  /// how much earlier it can have been.
   LogDate command_date;
+  std::uint16_t date_error_ms = 0;
   /// Only of a password sign-in: as of its challenge. It initializes the user's SessionRow.
   bool has_blocked_users = false;
   /// Absent in the logs of version 0.2, where every sign-in raises the epoch, without a fence.
   std::optional<CertificateRequest> certificate;
 };
 
-/// The flags of a password sign-in. Release 0.1 wrote no era.
+/// The flags of a password sign-in. Release 0.1 wrote no era, and 0.3 no error.
 inline constexpr std::uint8_t blocked_users_flag = 1;
 inline constexpr std::uint8_t era_flag = 2;
+inline constexpr std::uint8_t date_error_flag = 4;
 
 inline void write_command(wire::Writer& writer, const SignInCommand& command) {
   const std::uint8_t type =
@@ -94,8 +97,10 @@ inline void write_command(wire::Writer& writer, const SignInCommand& command) {
   writer.write(type, command.user, command.owner_id, command.session_id, command.condition,
                command.hint);
   if (command.type == CommandType::password_sign_in) {
-    const std::uint8_t flags = era_flag | (command.has_blocked_users ? blocked_users_flag : 0);
-    writer.write(command.command_date.time.count(), flags, command.command_date.era);
+    const std::uint8_t flags =
+        era_flag | date_error_flag | (command.has_blocked_users ? blocked_users_flag : 0);
+    writer.write(command.command_date.time.count(), flags, command.command_date.era,
+                 command.date_error_ms);
   }
   if (command.certificate) {
     writer.write(command.certificate->login_epoch, command.certificate->installation_id);
@@ -115,6 +120,7 @@ inline SignInCommand read_sign_in_command(wire::Reader& reader, CommandType type
     const auto flags = reader.read<std::uint8_t>();
     command.has_blocked_users = (flags & blocked_users_flag) != 0;
     command.command_date.era = (flags & era_flag) != 0 ? reader.read<ClockEra>() : 0;
+    command.date_error_ms = (flags & date_error_flag) != 0 ? reader.read<std::uint16_t>() : 0;
   }
   if (has_certificate) {
     command.certificate = {reader.read<std::uint32_t>(), reader.read<std::uint64_t>()};

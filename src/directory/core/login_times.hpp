@@ -8,22 +8,32 @@
 
 namespace cedarline::directory {
 
-/// When each user gave the command for their latest password sign-in. A date is late by at most the
-/// round trip of the challenge that set it.
+/// When each user gave the command for their latest password sign-in.
 class LoginTimes {
  public:
+  struct Login {
+    /// As in SignInCommand.
+    LogDate date;
+    /// 0 if it is not known, as in a log of version 0.2.
+    std::uint64_t installation_id = 0;
+    std::uint16_t date_error_ms = 0;
+  };
+
   explicit LoginTimes(KeyValueStore& store) : store_(store) {}
 
-  /// Without an `installation_id`, as in a log of version 0.2, the stored one is erased.
-  void record_login(UserId user, const LogDate& date, std::uint64_t installation_id) {
+  void record_login(UserId user, const LogDate& date, std::uint64_t installation_id,
+                    std::uint16_t date_error_ms = 0) {
     wire::Writer value;
     value.write(format_version, date.time.count());
     // An entry of an earlier release must store the same bytes on every replica.
-    if (date.era != 0 || installation_id != 0) {
+    if (date.era != 0 || installation_id != 0 || date_error_ms != 0) {
       value.write(date.era);
     }
-    if (installation_id != 0) {
+    if (installation_id != 0 || date_error_ms != 0) {
       value.write(installation_id);
+    }
+    if (date_error_ms != 0) {
+      value.write(date_error_ms);
     }
     store_.put_value(encode_key(user), value.get_view());
   }
@@ -40,12 +50,6 @@ class LoginTimes {
     return find_login(user).value_or(Login()).installation_id;
   }
 
- private:
-  struct Login {
-    LogDate date;
-    std::uint64_t installation_id = 0;
-  };
-
   std::optional<Login> find_login(UserId user) const {
     const auto value = store_.get_value(encode_key(user));
     if (!value) {
@@ -53,9 +57,12 @@ class LoginTimes {
     }
     wire::Reader reader = open_versioned_value(*value, "a login time");
     const Duration time(reader.read<Duration::rep>());
-    return Login{{reader.read<ClockEra>(), time}, reader.read<std::uint64_t>()};
+    return Login{{reader.read<ClockEra>(), time},
+                 reader.read<std::uint64_t>(),
+                 reader.read<std::uint16_t>()};
   }
 
+ private:
   static StoreKey encode_key(UserId user) {
     return encode_store_key(KeyPrefix::login_time, to_underlying(user));
   }

@@ -126,6 +126,13 @@ class Proposer {
   /// commits nothing is not overloaded but without a leader, so that gives 0.
   Duration get_queue_delay(TimePoint now) const;
 
+  /// Returns by how much this replica's log clock can lead or lag the leader's: each hears the
+  /// other's time within the shortest round trip of a batch.
+  Duration get_clock_skew_max() const {
+    const std::scoped_lock lock(mutex_);
+    return get_base_latency();
+  }
+
   bool has_recent_commit(TimePoint now) const;
   /// A busy or saturated replica spaces its entries further apart.
   void handle_timeout(TimePoint now, bool is_saturated);

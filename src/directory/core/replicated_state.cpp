@@ -220,11 +220,13 @@ void ReplicatedState::apply_sign_in(const SignInCommand& command, std::uint8_t p
     // The floor voids the challenges of a lost history. Release 0.1 did not apply it.
     row.generation = std::max(row.generation, clock_.get_era() == 0 ? 0 : epoch_floor_) + 1;
     row.owner_id = command.owner_id;
-    login_times_.record_login(row.user, command.command_date, get_installation_id(command));
+    login_times_.record_login(row.user, command.command_date, get_installation_id(command),
+                              command.date_error_ms);
   } else if (row.starts_login != 0) {
     // The login may be one of version 0.2, which stored none.
-    login_times_.record_login(row.user, login_times_.find_date(row.user).value_or(LogDate()),
-                              get_installation_id(command));
+    const LoginTimes::Login login = login_times_.find_login(row.user).value_or(LoginTimes::Login());
+    login_times_.record_login(row.user, login.date, get_installation_id(command),
+                              login.date_error_ms);
   }
   row.session_id = command.session_id;
   row.hint = command.hint;
@@ -271,11 +273,13 @@ void ReplicatedState::advance_epoch(SessionRow& row, const SignInCommand& comman
 void ReplicatedState::apply_repeated_sign_in(SessionRow& row, const SignInCommand& command) {
   // A user who repeats the command gets the same session, but has given a newer command.
   if (command.type == CommandType::password_sign_in) {
-    const LogDate stored_date =
-        login_times_.find_date(row.user).value_or(LogDate{0, Duration::min()});
-    if (command.condition == row.generation || command.command_date > stored_date) {
-      login_times_.record_login(row.user, std::max(stored_date, command.command_date),
-                                get_installation_id(command));
+    const LoginTimes::Login stored =
+        login_times_.find_login(row.user).value_or(LoginTimes::Login{{0, Duration::min()}});
+    const bool is_later = command.command_date > stored.date;
+    if (command.condition == row.generation || is_later) {
+      login_times_.record_login(row.user, is_later ? command.command_date : stored.date,
+                                get_installation_id(command),
+                                is_later ? command.date_error_ms : stored.date_error_ms);
       ++row.generation;
       sessions_.put_row(row);
     }
