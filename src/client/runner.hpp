@@ -32,6 +32,9 @@ class [[gnu::visibility("hidden")]] Client::Runner final : private overlay::Obse
 
   /// `callback` runs on the network thread.
   void post_command(Command command, ReplyCallback callback);
+  void backdate_sign_ins(TimePoint time) {
+    network_loop_.post([this, time] { peer_.backdate_sign_ins(time); });
+  }
   void post_audio_frame(CallId call_id, Bytes frame);
   void post_handler(std::function<void()> handler);
   /// Throws std::logic_error unless the options ask for PCM frames.

@@ -153,6 +153,8 @@ struct Context : Environment {
   link::UplinkScheduler* uplink = nullptr;
   /// While a command is being started, how long it has already waited; otherwise 0.
   Duration command_queue_delay{};
+  /// See Peer::backdate_sign_ins.
+  TimePoint sign_in_time_max = no_deadline;
 
   /// Returns the rate at which this peer may send now. It changes, so read it at each use.
   std::uint32_t get_uplink_kbps() const;

@@ -355,6 +355,8 @@ void Peer::handle_command(TimePoint now, CommandId id, Command command, Duration
   }
 }
 
+void Peer::backdate_sign_ins(TimePoint time) { components_->context.sign_in_time_max = time; }
+
 bool Peer::send_audio(TimePoint now, CallId call_id, ByteView frame) {
   components_->advance_uplink(now);
   return components_->calls.send_audio(now, call_id, frame);

@@ -23,6 +23,9 @@ class Peer final : public Node {
   /// The reply may be delivered before this returns. `queue_delay` counts toward its deadline.
   void handle_command(TimePoint now, CommandId id, Command command, Duration queue_delay = {});
 
+  /// Later sign_in commands count as given at `time`. It is for a program that repeats its own.
+  void backdate_sign_ins(TimePoint time);
+
   /// Sends one encoded frame of a connected call; the application calls it every
   /// audio_frame_interval. A call without frames is muted, and stays up on heartbeats. Returns
   /// false if the frame is dropped, as it is while the call is muted or held.
