@@ -135,6 +135,15 @@ class DirectoryCluster final : private Node {
 
   std::int64_t get_unix_time() const { return 1'800'000'000 + network.now.time_since_epoch() / 1s; }
 
+  /// Of all committed entries, in bytes.
+  std::size_t get_log_size() const {
+    std::size_t size = 0;
+    for (const Bytes& entry : committed_) {
+      size += entry.size();
+    }
+    return size;
+  }
+
   bool is_replica(const Address& address) const {
     return std::ranges::count(config.network.replicas, address) > 0;
   }

@@ -90,8 +90,25 @@ void SessionService::handle_request(TimePoint now, PendingSessionRequest pending
   if (pending.request.has_store_presence() && !try_admit_presence(now, pending)) {
     return;
   }
+  propose_request(now, std::move(pending));
+}
+
+// The condition is that of ReplicatedState::apply_session_command.
+bool SessionService::is_session_accepted(const PendingSessionRequest& pending) const {
+  const auto lock = context_.state.lock_for_reading();
+  const SessionRow* row = context_.state.get_sessions().find_row(pending.session.user);
+  return row != nullptr &&
+         (row->session_id == pending.session.id ||
+          row->awaits_resume(pending.restored_owner_id, Epoch{pending.request.epoch()}));
+}
+
+// The log would ignore the command of an ended session, whose requests can be replayed for good.
+void SessionService::propose_request(TimePoint now, PendingSessionRequest pending) {
   proto::Command command = build_command(now, pending);
   if (command.operation_case() == proto::Command::OPERATION_NOT_SET) {
+    context_.propose_read(now, std::move(pending));
+  } else if (!is_session_accepted(pending)) {
+    pending.is_write_withheld = true;
     context_.propose_read(now, std::move(pending));
   } else if (command.has_report_role() &&
              try_answer_report_early(now, pending, *command.mutable_report_role())) {
@@ -389,6 +406,14 @@ bool SessionService::try_propose_purge(TimePoint now, const PendingSessionReques
 
 void SessionService::answer_request(TimePoint now, const PendingSessionRequest& pending) {
   const Request& request = pending.request;
+  // This replica had not yet applied the sign-in. A write has not been charged, so it is dropped.
+  if (pending.is_write_withheld && !is_write(request) && !request.has_store_presence() &&
+      is_session_accepted(pending)) {
+    PendingSessionRequest admitted = pending;
+    admitted.is_write_withheld = false;
+    propose_request(now, std::move(admitted));
+    return;
+  }
   const auto lock = context_.state.lock_for_reading();
   const SessionRow* row = context_.state.get_sessions().find_row(pending.session.user);
   if (try_answer_deletion(now, pending)) {
@@ -427,7 +452,10 @@ void SessionService::answer_restored_request(TimePoint now, const PendingSession
     context_.sender.send_failure(pending.requester, context_.state.get_ownership_error(row));
   } else if (row.awaits_resume(pending.restored_owner_id, epoch) ||
              (row.session_id == pending.session.id && row.get_epoch() == epoch)) {
-    send_outcome(pending, evaluate_request(now, pending, row));
+    // A permit counts only if the log has recorded it.
+    if (!pending.is_write_withheld) {
+      send_outcome(pending, evaluate_request(now, pending, row));
+    }
   } else {
     context_.sender.send_failure(pending.requester, {ErrorCode::stale_state});
   }

@@ -24,6 +24,10 @@ class SessionService {
 
  private:
   void handle_telemetry_report(TimePoint now, const PendingSessionRequest& pending);
+  /// Returns whether the log, as far as this replica has applied it, takes the session's commands.
+  bool is_session_accepted(const PendingSessionRequest& pending) const;
+  /// Proposes the request's command, or else a read.
+  void propose_request(TimePoint now, PendingSessionRequest pending);
   /// Returns false unless the pool is large, and this replica takes the session for current.
   bool try_answer_report_early(TimePoint now, const PendingSessionRequest& pending,
                                proto::PoolMember& report);
