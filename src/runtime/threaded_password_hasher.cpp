@@ -1,10 +1,10 @@
 #include "runtime/threaded_password_hasher.hpp"
 
-#include <map>
 #include <mutex>
 #include <utility>
 #include <vector>
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 #include <sodium.h>
 #include <asio/post.hpp>
@@ -13,6 +13,7 @@
 
 #include "base/constants.hpp"
 #include "base/retry_after.hpp"
+#include "runtime/late_hash_cache.hpp"
 #include "wire/codec.hpp"
 
 namespace cedarline::runtime {
@@ -22,7 +23,6 @@ namespace {
 constexpr Duration late_hash_delay = command_timeout / 2;
 /// After the last late hash. The digest of its input would make guessing the password cheap.
 constexpr Duration late_hash_lifetime = 1min;
-constexpr std::size_t late_hashes_max = 16;
 
 crypto::Digest compute_input_digest(const crypto::Suite& suite, std::string_view password,
                                     const crypto::Salt& salt, const crypto::PasswordCost& cost) {
@@ -43,18 +43,18 @@ struct ThreadedPasswordHasher::Worker {
   crypto::Key compute_hash(const crypto::Suite& suite, std::string_view password,
                            const crypto::Salt& salt, const crypto::PasswordCost& cost,
                            TimePoint request_time) {
-    const crypto::Digest digest = compute_input_digest(suite, password, salt, cost);
-    if (const auto match = late_hashes.find(digest); match != late_hashes.end()) {
-      return match->second;
+    crypto::Digest digest = compute_input_digest(suite, password, salt, cost);
+    const absl::Cleanup erase_digest = [&] { sodium_memzero(digest.data(), digest.size()); };
+    if (const auto hash = late_hashes.find_hash(digest)) {
+      return *hash;
     }
     const crypto::Key hash = suite.hash_password(password, salt, cost);
     if (read_boot_clock() - request_time >= late_hash_delay &&
-        late_hashes.size() < late_hashes_max) {
-      late_hashes.emplace(digest, hash);
+        late_hashes.try_add_hash(digest, hash)) {
       expiry_timer.expires_after(late_hash_lifetime);
       expiry_timer.async_wait([this](std::error_code error) {
         if (!error) {
-          late_hashes.clear();
+          late_hashes.erase_hashes();
         }
       });
     }
@@ -78,7 +78,7 @@ struct ThreadedPasswordHasher::Worker {
   std::mutex mutex;
   std::vector<std::function<void()>> jobs;
   /// Only the pool's thread uses this and the timer.
-  std::map<crypto::Digest, crypto::Key> late_hashes;
+  LateHashCache late_hashes;
   asio::thread_pool pool{1};
   asio::steady_timer expiry_timer{pool};
 };
