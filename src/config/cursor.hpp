@@ -13,6 +13,7 @@ struct Document::State {
   toml::table root;
   /// The values of the keys that have been looked up.
   absl::flat_hash_set<const toml::node*> known_nodes;
+  Document::Contents contents{};
   std::optional<std::uint64_t> range_seed;
   /// A "dotted.key=value" for each range that has been drawn.
   std::vector<std::string> drawn_assignments;

@@ -80,6 +80,15 @@ void assign_value(toml::table& root, std::string_view assignment) {
   insert_child(*parent, keys.back(), parsed.at("value"), true, dotted_key);
 }
 
+bool is_setting_name(std::string_view key) {
+  constexpr std::size_t setting_name_size_max = 24;
+  // The first letter may have either case.
+  return key.size() <= setting_name_size_max && !key.empty() && absl::ascii_isalpha(key.front()) &&
+         std::ranges::all_of(key.substr(1), [](char character) {
+           return absl::ascii_islower(character) || character == '_' || character == '-';
+         });
+}
+
 void reject_unknown_children(const std::shared_ptr<const Cursor>& cursor) {
   if (const toml::array* array = cursor->node->as_array()) {
     for (std::size_t index = 0; index < array->size(); ++index) {
@@ -89,6 +98,10 @@ void reject_unknown_children(const std::shared_ptr<const Cursor>& cursor) {
     for (const std::string& key : Table(cursor).list_keys()) {
       const auto child = cursor->make_child(key, table->at(key));
       if (!cursor->document->known_nodes.contains(child->node)) {
+        if (cursor->document->contents == Document::Contents::secrets && !is_setting_name(key)) {
+          cursor->make_child("...", *child->node)
+              ->throw_error("unknown key, which is not shown because it may be a secret");
+        }
         child->throw_error("unknown key");
       }
       reject_unknown_children(child);
@@ -98,11 +111,11 @@ void reject_unknown_children(const std::shared_ptr<const Cursor>& cursor) {
 
 /// The parser quotes what it has read, which may be a password or a secret key. It does so after
 /// ", saw", or else in the only quotation marks, unless these hold a key or what is expected.
-std::string remove_quoted_input(std::string_view description) {
+std::string remove_quoted_input(std::string_view description, Document::Contents contents) {
   std::string text(description.substr(0, description.find(", saw ")));
   const std::size_t first_quote = text.find('\'');
   if (first_quote != std::string::npos && !absl::StrContains(text, "expected ") &&
-      !absl::StrContains(text, ": cannot ")) {
+      (contents == Document::Contents::secrets || !absl::StrContains(text, ": cannot "))) {
     text.replace(first_quote, text.rfind('\'') - first_quote + 1, "'...'");
   }
   return text;
@@ -114,7 +127,7 @@ std::shared_ptr<const Cursor> make_root_cursor(const std::shared_ptr<Document::S
 
 }  // namespace
 
-Document Document::load_file(const std::filesystem::path& path) {
+Document Document::load_file(const std::filesystem::path& path, Contents contents) {
   std::optional<std::string> text;
   try {
     text = runtime::read_file(path, file_size_max);
@@ -124,10 +137,11 @@ Document Document::load_file(const std::filesystem::path& path) {
   if (!text) {
     throw InputError(path.string() + ": no such file");
   }
-  return parse_text(*text, path);
+  return parse_text(*text, path, contents);
 }
 
-Document Document::parse_text(std::string_view text, const std::filesystem::path& path) {
+Document Document::parse_text(std::string_view text, const std::filesystem::path& path,
+                              Contents contents) {
   if (text.starts_with("\xff\xfe") || text.starts_with("\xfe\xff")) {
     throw InputError(path.string() + ": the encoding is UTF-16; save the file as UTF-8");
   }
@@ -135,11 +149,12 @@ Document Document::parse_text(std::string_view text, const std::filesystem::path
   Document document;
   document.state_ = std::make_shared<State>();
   document.state_->path = path;
+  document.state_->contents = contents;
   try {
     document.state_->root = toml::parse(text);
   } catch (const toml::parse_error& error) {
     throw InputError(fmt::format("{}:{}: {}", path.string(), error.source().begin.line,
-                                 remove_quoted_input(error.description())));
+                                 remove_quoted_input(error.description(), contents)));
   }
   return document;
 }

@@ -134,9 +134,15 @@ class Document {
  public:
   struct State;
 
-  static Document load_file(const std::filesystem::path& path);
+  /// In a file with `secrets`, a secret may stand in the place of a key by mistake. An error then
+  /// shows an unknown key only if it has the form of a setting's name, and always its line.
+  enum class Contents : std::uint8_t { settings, secrets };
+
+  static Document load_file(const std::filesystem::path& path,
+                            Contents contents = Contents::settings);
   /// `path` names the text in errors.
-  static Document parse_text(std::string_view text, const std::filesystem::path& path);
+  static Document parse_text(std::string_view text, const std::filesystem::path& path,
+                             Contents contents = Contents::settings);
 
   /// Applies a `--set` argument, "dotted.key=value", before any reading. A number in the key
   /// indexes an array, or appends if it is the array's size. A value that is not TOML is a string.

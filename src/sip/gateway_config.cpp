@@ -181,7 +181,7 @@ bool UserAgentConfig::is_in_allowed_range(std::uint32_t ip) const {
 }
 
 GatewayConfig load_gateway_config(const std::filesystem::path& path) {
-  const auto document = config::Document::load_file(path);
+  const auto document = config::Document::load_file(path, config::Document::Contents::secrets);
   client::check_password_file_mode(path);
   const Table root = document.get_root();
   GatewayConfig config{.network_file = root.get_value("network").to_path(),

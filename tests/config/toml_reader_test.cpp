@@ -49,6 +49,27 @@ TEST(TomlReader, ErrorsNameTheKeyAndLine) {
   EXPECT_THAT(read_sample("\xff\xfe"), HasSubstr("UTF-16"));
 }
 
+TEST(TomlReader, SecretInThePlaceOfAKeyIsNotShown) {
+  const auto read_secrets = [](const std::string& text) -> std::string {
+    try {
+      Document::parse_text("\n" + text, "a.toml", Document::Contents::secrets)
+          .reject_unknown_keys();
+    } catch (const InputError& error) {
+      return error.what();
+    }
+    return "";
+  };
+  for (const std::string secret : {"hunter2", "31415926", "TopSecret", "\"correct horse\"",
+                                   "deadbeefdeadbeefdeadbeefdeadbeef"}) {
+    for (const std::string pattern : {"$ = 1", "[$]", "$.a = 1", "a = {$ = 1, $ = 2}"}) {
+      const std::string error = read_secrets(absl::StrReplaceAll(pattern, {{"$", secret}}));
+      EXPECT_THAT(error, HasSubstr("a.toml:2: "));
+      EXPECT_THAT(error, testing::Not(HasSubstr(secret.substr(1, 5))));
+    }
+  }
+  EXPECT_EQ(read_secrets("Pass_word = 1"), "a.toml:2: Pass_word: unknown key");
+}
+
 TEST(TomlReader, AcceptsFilesAsPeopleSaveThem) {
   EXPECT_EQ(read_sample("\xef\xbb\xbf# caf\xc3\xa9\r\n[[event]]\r\n  window  =  \" 90 s \"  \r\n"),
             "1m30s");

@@ -56,7 +56,7 @@ std::optional<DirectoryKeys> derive_standalone_keys(const KeyFile& key_file) {
 crypto::Key generate_key() { return crypto::SecureRandom().draw_bytes<sizeof(crypto::Key)>(); }
 
 config::Document load_secret_document(const fs::path& path) {
-  auto document = config::Document::load_file(path);
+  auto document = config::Document::load_file(path, config::Document::Contents::secrets);
   if ((fs::status(path).permissions() & fs::perms::others_all) != fs::perms::none) {
     throw InputError(path.string() + ": other users have access; expected mode 0600");
   }
