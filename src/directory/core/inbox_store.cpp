@@ -1,6 +1,7 @@
 #include "directory/core/inbox_store.hpp"
 
 #include "base/random.hpp"
+#include "crypto/user_name.hpp"
 #include "directory/core/stored_message.hpp"
 #include "protocol/directory/inbox.hpp"
 
@@ -9,9 +10,11 @@ namespace {
 
 using Query = proto::InboxQuery;
 
-/// Enough to recognize the second report of every call that the list can hold.
+/// They identify the second report of a call that is no longer listed.
 constexpr int dial_ids_max = 128;
 constexpr int admissions_max = 100;
+/// Of each kind.
+constexpr int list_changes_max = 200;
 /// InboxPage::next_number with its tag.
 constexpr std::size_t next_number_size_max = 11;
 
@@ -24,6 +27,25 @@ void append_bounded(auto& list, auto element, int size_max) {
     list.erase(list.begin());
   }
   list.Add(std::move(element));
+}
+
+/// Returns whether the list had `user` at `time`, or nothing if `changes` has no later one of it.
+std::optional<bool> find_earlier_membership(const auto& changes, UserId user, std::int64_t time) {
+  const auto next = std::ranges::find_if(changes, [&](const proto::StoredListChange& change) {
+    return UserId{change.user()} == user && change.unix_time() > time;
+  });
+  return next != changes.end() ? std::optional(next->is_removal()) : std::nullopt;
+}
+
+/// The callee knows the reason best. A report that has waited on its way dates the dial too late.
+/// Returns whether `call` has changed.
+bool correct_entry(proto::StoredEntry& call, const proto::MissedCallReport& report,
+                   std::int64_t dial_time) {
+  const proto::InboxEntryKind kind = report.is_incoming() ? report.reason() : call.kind();
+  const bool is_changed = kind != call.kind() || dial_time < call.unix_time();
+  call.set_kind(kind);
+  call.set_unix_time(std::min(call.unix_time(), dial_time));
+  return is_changed;
 }
 
 std::vector<const proto::StoredEntry*> select_entries(const proto::StoredInbox& inbox,
@@ -142,6 +164,36 @@ bool InboxStore::accepts_missed_call(UserId callee, UserId caller, std::int64_t 
          !accounts_.refuses_calls(callee, caller);
 }
 
+void InboxStore::record_list_changes(UserId user, const Account& account,
+                                     std::span<const proto::ListChange* const> changes,
+                                     std::int64_t unix_time) {
+  proto::StoredInbox inbox = load_inbox(user);
+  const auto is_policy = [](const proto::ListChange* change) {
+    return change->user_name() == strangers_name;
+  };
+  const bool needs_contacts = account.blocks_strangers() || !inbox.policy_changes().empty() ||
+                              std::ranges::any_of(changes, is_policy);
+  bool is_changed = false;
+  for (const proto::ListChange* change : changes) {
+    if (!change->is_block_list() && !needs_contacts) {
+      continue;
+    }
+    proto::StoredListChange stored;
+    stored.set_user(to_underlying(crypto::derive_user_id(change->user_name())));
+    stored.set_unix_time(unix_time);
+    stored.set_is_removal(change->is_removal());
+    auto* list = inbox.mutable_contact_changes();
+    if (change->is_block_list()) {
+      list = is_policy(change) ? inbox.mutable_policy_changes() : inbox.mutable_block_changes();
+    }
+    append_bounded(*list, std::move(stored), list_changes_max);
+    is_changed = true;
+  }
+  if (is_changed) {
+    store_inbox(user, inbox);
+  }
+}
+
 void InboxStore::add_admission(UserId user, UserId caller, std::int64_t unix_time) {
   proto::StoredInbox inbox = load_inbox(user);
   erase_entries(*inbox.mutable_admissions(), [&](const proto::StoredAdmission& earlier) {
@@ -165,23 +217,51 @@ bool InboxStore::was_excluded(const proto::StoredInbox& inbox, UserId callee, Us
   });
 }
 
+// Requires that the current lists admit `caller`.
+bool InboxStore::was_excluded_by_lists(const proto::StoredInbox& inbox, UserId callee,
+                                       UserId caller, std::int64_t dial_time) const {
+  if (find_earlier_membership(inbox.block_changes(), caller, dial_time).value_or(false)) {
+    return true;
+  }
+  const std::optional<bool> was_strict =
+      find_earlier_membership(inbox.policy_changes(), get_strangers_id(), dial_time);
+  const std::optional<bool> was_contact =
+      find_earlier_membership(inbox.contact_changes(), caller, dial_time);
+  if (!was_strict && !was_contact) {
+    return false;
+  }
+  return was_strict.value_or(accounts_.has_blocked(callee, get_strangers_id())) &&
+         !was_contact.value_or(accounts_.grants_access(callee, caller));
+}
+
 void InboxStore::apply_reports(UserId reporter, const proto::MissedCallReports& reports,
-                               std::int64_t unix_time) {
+                               std::int64_t unix_time, LogRules rules) {
+  const bool has_rules_0_4 = rules >= LogRules::version_0_4;
   for (const proto::MissedCallReport& report : reports.reports()) {
     const UserId other_user{report.other_user()};
     const UserId callee = report.is_incoming() ? reporter : other_user;
     const UserId caller = report.is_incoming() ? other_user : reporter;
     const std::int64_t dial_time = unix_time - report.age_seconds();
-    if (!accepts_missed_call(callee, caller, dial_time)) {
+    const bool is_handled = report.is_incoming() && report.is_handled();
+    // The callee may have blocked a caller whose call it has just declined.
+    if (!(is_handled && has_rules_0_4) && !accepts_missed_call(callee, caller, dial_time)) {
       continue;
     }
     proto::StoredInbox inbox = load_inbox(callee);
     auto& dial_ids = *inbox.mutable_dial_ids();
     const std::uint64_t dial_id = hash_integers(to_underlying(caller), report.dial_id());
     auto& calls = *inbox.mutable_missed_calls();
-    const bool is_handled = report.is_incoming() && report.is_handled();
+    const auto listed = std::ranges::find(calls, dial_id, &proto::StoredEntry::dial_id);
+    if (has_rules_0_4 && !is_handled && listed != calls.end()) {
+      if (correct_entry(*listed, report, dial_time)) {
+        store_inbox(callee, inbox);
+      }
+      continue;
+    }
     const bool is_known = std::ranges::count(std::as_const(dial_ids), dial_id) > 0;
-    if (!is_handled && (is_known || was_excluded(inbox, callee, caller, dial_time))) {
+    if (!is_handled &&
+        (is_known || was_excluded(inbox, callee, caller, dial_time) ||
+         (has_rules_0_4 && was_excluded_by_lists(inbox, callee, caller, dial_time)))) {
       continue;
     }
     if (!is_known) {

@@ -8,7 +8,7 @@
 #pragma once
 
 #include "directory/core/account.hpp"
-#include "directory/core/log.pb.h"
+#include "directory/core/log_entry.hpp"
 #include "directory/core/session_table.hpp"
 #include "directory/core/stored_inbox.pb.h"
 
@@ -29,14 +29,17 @@ class InboxStore {
 
   /// These two may change the SessionRow of any user. A copy of either command changes nothing.
   void apply_reports(UserId reporter, const proto::MissedCallReports& reports,
-                     std::int64_t unix_time);
+                     std::int64_t unix_time, LogRules rules);
   void mark_as_read(UserId user, std::uint64_t number);
 
   /// The part of a write of `user` that concerns inboxes. It follows the list changes, and leaves
   /// the SessionRow of `user` as it is. Returns whether it has changed `account`.
   bool apply_write(UserId user, Account& account, const proto::Command& command);
-  /// A list change of `user` has ended the exclusion of `caller`, whose earlier dials stay
-  /// unlisted.
+  /// `changes` are those of one write that have altered a list. `account` has their result.
+  void record_list_changes(UserId user, const Account& account,
+                           std::span<const proto::ListChange* const> changes,
+                           std::int64_t unix_time);
+  /// In its place, under the rules of version 0.3: a change has ended the exclusion of `caller`.
   void add_admission(UserId user, UserId caller, std::int64_t unix_time);
   void erase_inbox(UserId user);
 
@@ -47,6 +50,8 @@ class InboxStore {
   bool accepts_missed_call(UserId callee, UserId caller, std::int64_t unix_time) const;
   bool was_excluded(const proto::StoredInbox& inbox, UserId callee, UserId caller,
                     std::int64_t dial_time) const;
+  bool was_excluded_by_lists(const proto::StoredInbox& inbox, UserId callee, UserId caller,
+                             std::int64_t dial_time) const;
 
   /// The next four are in contact_requests.cpp.
   void apply_list_changes(UserId user, Account& account, const proto::Command& command);

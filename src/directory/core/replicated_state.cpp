@@ -364,7 +364,7 @@ void ReplicatedState::apply_session_command(TimePoint now, UserId user,
       }
       return;
     case proto::Command::kReportMissedCalls:
-      inboxes_.apply_reports(user, command.report_missed_calls(), command.unix_time());
+      inboxes_.apply_reports(user, command.report_missed_calls(), command.unix_time(), rules_);
       return;
     case proto::Command::kMarkInboxRead:
       inboxes_.mark_as_read(user, command.mark_inbox_read());
@@ -555,16 +555,23 @@ void ReplicatedState::apply_write(SessionRow& row, const proto::Command& command
   }
   bool is_changed = false;
   bool has_grant = false;
+  std::vector<const proto::ListChange*> effective_changes;
   for (const proto::ListChange& change : command.change_lists().changes()) {
     const UserId target = crypto::derive_user_id(change.user_name());
     const bool had_access = account.grants_access(target);
     const bool was_excluded = is_caller_excluded(account, target);
+    const std::uint32_t previous_list_version = account.list_version;
     // A client takes its presence key only from the result of a change that has succeeded.
     is_changed |= apply_list_change(account, change) && raise_account_offset(account);
     has_grant |= !had_access && account.grants_access(target);
-    if (was_excluded && !is_caller_excluded(account, target) && command.has_unix_time()) {
+    if (rules_ >= LogRules::version_0_4 && account.list_version != previous_list_version) {
+      effective_changes.push_back(&change);
+    } else if (was_excluded && !is_caller_excluded(account, target) && command.has_unix_time()) {
       inboxes_.add_admission(row.user, target, command.unix_time());
     }
+  }
+  if (!effective_changes.empty()) {
+    inboxes_.record_list_changes(row.user, account, effective_changes, command.unix_time());
   }
   // One step for the whole write, which an owner that misses the reply can then follow. Version
   // 0.2, whose commands have no time, took none.

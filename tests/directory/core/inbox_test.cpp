@@ -74,6 +74,41 @@ TEST_F(InboxServiceTest, CallerWhoHasFilledTheListLosesItsEntriesFirst) {
             (std::map<std::string, std::size_t>{{"bob", 5}, {"eve", 95}}));
 }
 
+TEST_F(InboxServiceTest, ListedCallIsRecognizedAfterAnyNumberOfOtherCalls) {
+  WireSession& bob = add_session("bob");
+  const proto::SessionRequest report = make_report("ann");
+  ASSERT_TRUE(bob.run_request(report));
+  report_calls(add_session("eve"), 140);
+  ASSERT_TRUE(bob.run_request(report));
+  EXPECT_EQ(count_calls(add_session("ann"))["bob"], 1);
+}
+
+TEST_F(InboxServiceTest, RepeatedReportCorrectsTheTimeOfADelayedOne) {
+  WireSession& bob = add_session("bob");
+  WireSession& ann = add_session("ann");
+  proto::SessionRequest report = make_report("ann");
+  const std::int64_t dial_time = cluster.get_unix_time() - 60;
+  for (const std::uint32_t age_seconds : {0, 60, 10}) {
+    report.mutable_report_missed_calls()->mutable_reports(0)->set_age_seconds(age_seconds);
+    ASSERT_TRUE(bob.run_request(report));
+  }
+  proto::SessionRequest request;
+  request.mutable_read_inbox()->set_filter(proto::InboxQuery::MISSED_CALLS);
+  EXPECT_NEAR(ann.run_request(request).value().inbox().entries().at(0).unix_time(), dial_time, 1);
+}
+
+TEST_F(InboxServiceTest, RejectionVoidsTheReportOfACallerWhoHasBeenBlockedSince) {
+  ASSERT_TRUE(add_session("bob").run_request(make_report("ann")));
+  ASSERT_TRUE(change_list(add_signed_in_device("ann"), CommandKind::block_user, "bob"));
+  WireSession& ann = add_session("ann");
+  --dial_count;
+  proto::SessionRequest request = make_report("bob");
+  request.mutable_report_missed_calls()->mutable_reports(0)->set_is_incoming(true);
+  request.mutable_report_missed_calls()->mutable_reports(0)->set_is_handled(true);
+  ASSERT_TRUE(ann.run_request(request));
+  EXPECT_TRUE(count_calls(ann).empty());
+}
+
 TEST_F(InboxServiceTest, ReplyIsTheSameForABlockingAnInvisibleAnOfflineAndAnUnknownCallee) {
   WireSession& eve = add_session("eve");
   ASSERT_TRUE(change_list(add_signed_in_device("ann"), CommandKind::block_user, "eve"));

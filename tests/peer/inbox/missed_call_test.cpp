@@ -62,8 +62,7 @@ TEST_F(MissedCallTest, RejectionAsBusyReachesTheCallerAndIsListed) {
   EXPECT_EQ(get_last_event(bob, EventKind::call_ended).error.code, ErrorCode::busy);
 }
 
-// journal/results/outside-test-phones.md
-TEST_F(MissedCallTest, ExpectedFailureRejectionAsBusyAfterTheCallersReportIsListedAsBusy) {
+TEST_F(MissedCallTest, RejectionAsBusyAfterTheCallersReportIsListedAsBusy) {
   const CallId call_id = ring_ann();
   cut_off_peer(*ann);
   run_successfully(ann, {.kind = reject, .presence = Presence::busy, .call_id = call_id});
@@ -228,6 +227,42 @@ TEST_F(MissedCallTest, AdmissionHidesNoLaterCallAndNoneOfACallerWhoWasNotExclude
   network.filter = nullptr;
   network.run_for(60s);
   EXPECT_EQ(list_calls(ann), (Lines{"carl no_answer", "bob offline"}));
+}
+
+TEST_F(MissedCallTest, LateReportIsJudgedByTheListsAtItsDial) {
+  const Command contacts_only = make_policy(CallPolicy::contacts);
+  const Command anyone = make_policy(CallPolicy::anyone);
+  const Command addition{add_contact, "bob"};
+  const Command removal{remove_contact, "bob"};
+  struct Case {
+    std::vector<Command> before_dial;
+    std::vector<Command> after_dial;
+    bool is_listed = false;
+  };
+  int index = 0;
+  for (const auto& [before_dial, after_dial, is_listed] : std::initializer_list<Case>{
+           {{addition, contacts_only}, {anyone, removal}, true},
+           {{addition, contacts_only}, {removal, anyone}, true},
+           {{}, {contacts_only, anyone}, true},
+           {{}, {{block_user, "bob"}, {unblock_user, "bob"}}, true},
+           {{contacts_only}, {anyone, addition}, false},
+           {{contacts_only}, {addition, removal, anyone}, false},
+           {{addition, {block_user, "bob"}}, {contacts_only, {unblock_user, "bob"}}, false}}) {
+    for (const Command& command : before_dial) {
+      run_successfully(ann, command);
+    }
+    cut_off_peer(*bob);
+    ASSERT_EQ(dial(bob, "ann"), ErrorCode::unreachable);
+    for (const Command& command : after_dial) {
+      run_successfully(ann, command);
+    }
+    network.filter = nullptr;
+    network.run_for(60s);
+    EXPECT_EQ(list_calls(ann), Lines(is_listed ? 1 : 0, "bob offline")) << "case " << index++;
+    for (const Command& command : {anyone, removal, {clear_missed_calls}}) {
+      run_successfully(ann, command);
+    }
+  }
 }
 
 TEST_F(MissedCallTest, InvisibleCalleeGetsTheEventAndSendsTheCallerNothing) {
