@@ -17,6 +17,7 @@ code of its time, and names commits. All testers and reviewers in it are models.
 - [takeover-notices](decisions/takeover-notices.md): The directory tells a replaced session itself, by signed notices through supernodes.
 - [command-order](decisions/command-order.md): A device's commands start in order, and wait only for conflicts.
 - [durable-writes](decisions/durable-writes.md): A peer's writes to disk complete by callback, and block no call.
+- [record-scopes](decisions/record-scopes.md): Each stored record has a scope, which decides when a device erases it.
 - [password-salt](decisions/password-salt.md): Passwords are normalized, and each account records its salt.
 - [key-rotation](decisions/key-rotation.md): Clients follow key rotations and moves through a signed configuration.
 

@@ -45,4 +45,4 @@ Two tests had passed by their random stream, and were changed. `BlockedContactSe
 Longer lists, or over 256 entries through a tunnel, could not arrive within the sign-in's 5 s on a slow path. The sign-in does not wait for them, since its user could not call meanwhile:
 `ExpectedFailureDeviceWithoutItsLongListsSeesAndShowsPresence`.
 
-Nor does an attempt that follows such a timeout. Two windows of milliseconds remain, without a test. The lists are written just after the session, so a kill between the two writes loses them. And a resume does not wait for lists that a crash has left outdated.
+Nor does an attempt that follows such a timeout. A kill just after the reply [no longer loses the lists](kill-after-sign-in-loses-lists.md).

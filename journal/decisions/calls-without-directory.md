@@ -54,7 +54,7 @@ In `slow-replica-links` that is every call. Asking both sources always was not t
 ## Blocks
 
 A block is stored as unconfirmed before it is sent, and the request queue waits for that write, for at most 1 s. A task in that queue would have been simpler, but would have ended the batching of blocks.
-A disk that fails, followed by a crash and an outage, can still lose a block until the witnesses have its version.
+If the disk fails, the block [is not acknowledged](../bugs/block-lost-after-disk-failure.md).
 
 A callee ignores a caller whom its list blocks. Without the directory, every dial without a reply then has the cause `callee_offline`, even if the index lists the callee. A distinct cause would show a blocked caller who is online.
 

@@ -89,7 +89,8 @@ void ContactCache::flush_changes(TimePoint now) {
   if (is_awaiting_grant_ && commands.release) {
     waiting_.get_mutable().release = std::exchange(commands.release, nullptr);
   }
-  commands.deadline = std::min(
+  // The erasure that follows a failure has the commands' own deadline.
+  const TimePoint write_deadline = std::min(
       commands.deadline, now + (commands.release ? revocation_store_timeout : reply_deadline));
   if (!book_.has_list()) {
     handle_failure(now, commands);  // A stored copy may exist that could not be read.
@@ -99,7 +100,7 @@ void ContactCache::flush_changes(TimePoint now) {
     return;
   }
   context_.state_store.commit_shared_record(
-      now, overlay::StateKey::contacts, build_stored_table(), commands.deadline,
+      now, overlay::StateKey::contacts, build_stored_table(), write_deadline,
       [this, commands](TimePoint time, const Result<>& result) {
         if (result) {
           send_replies(commands.acknowledgements, result);
