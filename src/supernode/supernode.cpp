@@ -515,8 +515,7 @@ void Supernode::report_role(TimePoint now) {
       service_ && audit && audit->outcome != directory::AuditOutcome::forwards;
   // A detached peer learns that its eviction is suspended only from the directory.
   const bool is_evicted_and_detached = eviction_end_time_ && attachments_.get_attachments().empty();
-  const bool has_new_witness_key =
-      role_ != Role::client && reported_witness_key_ != witness_host_->get_offered_key();
+  const bool has_new_witness_key = reported_witness_key_ != witness_host_->get_offered_key();
   if (reporter_.is_report_due(now, role_,
                               is_searching || is_polled || now < mass_failure_deadline_ ||
                                   is_round_due || has_failed_audit || is_evicted_and_detached ||

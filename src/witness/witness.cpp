@@ -56,6 +56,26 @@ void Witness::handle_directory_contact(TimePoint now) {
   }
 }
 
+std::optional<MemberNotice::Kind> Witness::find_due_notice(TimePoint now) {
+  if (is_member()) {
+    return directive_time_ + directive_gap_max < now
+               ? std::optional(MemberNotice::Kind::directive_request)
+               : std::nullopt;
+  }
+  return store_.get_erased_seed() && now < start_time_ + lease_wait
+             ? std::optional(MemberNotice::Kind::erasure)
+             : std::nullopt;
+}
+
+Bytes Witness::sign_notice(MemberNotice::Kind kind) const {
+  const crypto::Suite& suite = environment_.suite;
+  return sign_member_notice(suite,
+                            kind == MemberNotice::Kind::erasure
+                                ? suite.derive_signing_keys(store_.get_erased_seed().value())
+                                : get_keys(),
+                            kind);
+}
+
 bool Witness::is_request(ByteView datagram) {
   return directory::has_type(datagram, directory::DatagramType::directive) ||
          open_datagram(datagram, DatagramType::permit_request) ||

@@ -7,6 +7,7 @@
 
 #include "base/shared_rate_limiter.hpp"
 #include "overlay/config.hpp"
+#include "protocol/witness/member_notice.hpp"
 #include "protocol/witness/witness_request.hpp"
 #include "witness/permit_log.hpp"
 #include "witness/witness_store.hpp"
@@ -24,6 +25,11 @@ class Witness {
   /// Returns the key once it is durable, and while the disk works. Otherwise it starts a write.
   std::optional<crypto::PublicKey> offer_key(TimePoint now);
   bool is_member() { return store_.get_state().has_active_membership(); }
+
+  /// Returns the MemberNotice that the replicas should get, if any.
+  std::optional<MemberNotice::Kind> find_due_notice(TimePoint now);
+  /// `kind` is a result of find_due_notice. Returns the datagram.
+  Bytes sign_notice(MemberNotice::Kind kind) const;
 
   /// Returns whether `datagram` is one that handle_datagram takes.
   static bool is_request(ByteView datagram);

@@ -28,34 +28,50 @@ std::optional<proto::StoredState> load_record(overlay::StateStore& records, Stat
 
 }  // namespace
 
+std::optional<crypto::Key> load_key_seed(overlay::StateStore& records) {
+  const auto changes = load_record(records, StateKey::witness);
+  return changes ? wire::parse_fixed_field<crypto::Key>(changes->key_seed()) : std::nullopt;
+}
+
 WitnessStore::WitnessStore(const overlay::Environment& environment, const crypto::Key& new_seed)
     : records_(environment.state_store) {
-  if (!load_records()) {
-    state_ = {};
-    generation_ = 0;
+  if (const auto changes = load_record(records_, StateKey::witness);
+      !changes || !load_records(*changes)) {
+    discard_records(changes.value_or(proto::StoredState()));
     keys_.seed = new_seed;
   }
   keys_ = environment.suite.derive_signing_keys(keys_.seed);
 }
 
-bool WitnessStore::load_records() {
-  const auto changes = load_record(records_, StateKey::witness);
-  const auto seed =
-      changes ? wire::parse_fixed_field<crypto::Key>(changes->key_seed()) : std::nullopt;
-  if (!seed || changes->state_instance() != records_.get_identity().instance) {
+// A password sign-in states the erasure if the record is absent.
+void WitnessStore::discard_records(const proto::StoredState& changes) {
+  state_ = {};
+  generation_ = 0;
+  if (changes.state_location() != 0 &&
+      changes.state_location() == records_.get_identity().location) {
+    erased_seed_ = wire::parse_fixed_field<crypto::Key>(changes.key_seed());
+  }
+  if (records_.load_record(StateKey::witness)) {
+    records_.queue_record(StateKey::witness, {});
+  }
+}
+
+bool WitnessStore::load_records(const proto::StoredState& changes) {
+  const auto seed = wire::parse_fixed_field<crypto::Key>(changes.key_seed());
+  if (!seed || changes.state_instance() != records_.get_identity().instance) {
     return false;
   }
   keys_.seed = *seed;
   if (const auto snapshot = load_record(records_, StateKey::witness_table);
-      snapshot && snapshot->key_seed() == changes->key_seed()) {
+      snapshot && snapshot->key_seed() == changes.key_seed()) {
     generation_ = snapshot->generation();
     if (!state_.merge_record(*snapshot, true)) {
       return false;
     }
   }
   // The snapshot is written first, so a crash can leave it ahead of the changes, but never behind.
-  return generation_ > changes->generation() ||
-         (generation_ == changes->generation() && state_.merge_record(*changes, false));
+  return generation_ > changes.generation() ||
+         (generation_ == changes.generation() && state_.merge_record(changes, false));
 }
 
 void WitnessStore::sync_changes(TimePoint now, SyncCallback callback) {
@@ -76,6 +92,7 @@ void WitnessStore::start_write(TimePoint now) {
   proto::StoredState changes;
   changes.set_key_seed(std::string(as_string_view(keys_.seed)));
   changes.set_state_instance(records_.get_identity().instance);
+  changes.set_state_location(records_.get_identity().location);
   changes.set_generation(is_snapshot_open_ ? ++generation_ : generation_);
   changes.set_table_history(table.get_history());
   state_.write_memberships(changes);

@@ -10,6 +10,9 @@
 
 namespace cedarline::witness {
 
+/// Returns the key in `records`, whether or not its state is usable.
+std::optional<crypto::Key> load_key_seed(overlay::StateStore& records);
+
 class WitnessStore {
  public:
   using SyncCallback = std::function<void()>;
@@ -18,6 +21,9 @@ class WitnessStore {
   WitnessStore(const overlay::Environment& environment, const crypto::Key& new_seed);
 
   const crypto::SigningKeyPair& get_keys() const { return keys_; }
+  /// Returns the seed of a key that this process has discarded, if it was stored at this location.
+  /// The original of a copy from another location may still sign.
+  const std::optional<crypto::Key>& get_erased_seed() const { return erased_seed_; }
   /// Returns whether this process has synced the key, and its last write has succeeded.
   bool is_writable() const { return is_writable_; }
 
@@ -38,7 +44,8 @@ class WitnessStore {
     SyncCallback callback;
   };
 
-  bool load_records();
+  bool load_records(const proto::StoredState& changes);
+  void discard_records(const proto::StoredState& changes);
   void start_write(TimePoint now);
   void commit_changes(TimePoint now, const proto::StoredState& changes, std::uint64_t change_count);
   void commit_record(TimePoint now, overlay::StateKey key, const proto::StoredState& record,
@@ -46,6 +53,7 @@ class WitnessStore {
 
   overlay::StateStore& records_;
   crypto::SigningKeyPair keys_;
+  std::optional<crypto::Key> erased_seed_;
   WitnessState state_;
   std::uint64_t generation_ = 0;
   /// The loaded records may not be durable yet, so the start counts as a change.

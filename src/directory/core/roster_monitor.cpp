@@ -19,6 +19,12 @@ constexpr std::size_t pages_per_burst = 8;
 constexpr Duration burst_interval = 100ms;
 constexpr Rate page_rate{.units_per_second = 2000, .burst_units = 250};
 
+/// How long directives go to the source of a MemberNotice without an answer.
+constexpr Duration notice_source_timeout = 2 * directive_interval;
+constexpr Duration quorum_query_interval = 5s;
+/// Outlasts the loss of one query or confirmation.
+constexpr Duration quorum_confirmation_lifetime = 3 * quorum_query_interval;
+
 constexpr Duration renewal_gap_min = 2s;
 /// Members that answer, but acknowledge no floor, must not block takeovers for ever.
 constexpr Duration fence_age_max = 4 * witness::witness_wait;
@@ -148,8 +154,9 @@ proto::Directive RosterMonitor::build_directive(std::size_t member_index,
 
 void RosterMonitor::add_directive(std::size_t member_index, proto::Directive directive,
                                   std::vector<OutgoingDirective>& output) const {
+  const MemberState& member = members_[member_index];
   output.push_back(
-      {members_[member_index].address, members_[member_index].key, std::move(directive)});
+      {member.notice_source.value_or(member.address), member.key, std::move(directive)});
 }
 
 void RosterMonitor::poll_directives(TimePoint now, const Inputs& inputs,
@@ -185,6 +192,10 @@ void RosterMonitor::poll_member(TimePoint now, std::size_t member_index, const I
     member.address = candidate->address;
     member.login_epoch = candidate->login_epoch;
   }
+  if (member.notice_source == member.address ||
+      now > std::max(member.notice_time, member.report_time) + notice_source_timeout) {
+    member.notice_source.reset();
+  }
   if (!add_table_directives(now, member_index, inputs, output)) {
     add_directive(member_index, build_directive(member_index, ++last_nonce_), output);
   }
@@ -208,9 +219,11 @@ bool RosterMonitor::add_table_directives(TimePoint now, std::size_t member_index
   const FloorJournal& journal = inputs.state.get_rosters().get_journal();
   const bool is_stalled =
       !is_signing(member) && now - member.table_progress_time >= inputs.rank * rank_delay;
+  // The source of a notice may be forged, so it gets no table.
   loading_members_[member_index] =
       (inputs.rank == 0 || is_stalled || loading_members_[member_index]) && member.is_present() &&
-      retirement_mark_ == 0 && member.table_position < journal.get_position();
+      !member.notice_source && retirement_mark_ == 0 &&
+      member.table_position < journal.get_position();
   if (!loading_members_[member_index]) {
     return false;
   }
@@ -285,6 +298,7 @@ std::vector<UserId> RosterMonitor::handle_report(TimePoint now,
     member.unanswered_count = 0;
     record_table_progress(now, member, report);
     member.report_nonce = report.nonce();
+    member.report_time = now;
     member.lease_nonce = report.lease_nonce();
     if (member.granted_lease_nonce != member.lease_nonce) {
       member.granted_lease_nonce = 0;
@@ -309,13 +323,69 @@ std::vector<UserId> RosterMonitor::handle_report(TimePoint now,
   return fences_.handle_report(now, report);
 }
 
+void RosterMonitor::handle_directive_request(TimePoint now, std::size_t member_index,
+                                             const Address& source) {
+  MemberState& member = members_[member_index];
+  if (member.is_present()) {
+    return;
+  }
+  member.notice_source = source;
+  member.notice_time = now;
+  member.due_time = std::min(member.due_time, member.send_time + retransmission_interval);
+  member_timeout_ = std::min(member_timeout_, member.due_time);
+}
+
+std::optional<proto::RosterCommand> RosterMonitor::poll_quorum_command(TimePoint now) {
+  if (confirmation_time_ < now - quorum_confirmation_lifetime) {
+    confirmation_time_.reset();
+  }
+  // Without the time of the reports, a replica that has yet to notice an absence would confirm.
+  const auto has_answered = [&](const MemberState& member) {
+    return member.is_erased || (member.is_present() && member.report_time > query_time_);
+  };
+  proto::RosterCommand command;
+  command.set_position(roster_.position());
+  if (query_time_ && count_members(has_answered) >= witness::fence_quorum) {
+    query_time_.reset();
+    command.set_confirm_quorum(true);
+  } else if (!has_fence_quorum() && now >= next_query_time_) {
+    next_query_time_ = now + quorum_query_interval;
+    command.set_query_quorum(true);
+  } else {
+    return std::nullopt;
+  }
+  return command;
+}
+
+void RosterMonitor::handle_quorum_query(TimePoint now) {
+  next_query_time_ = now + quorum_query_interval;
+  if (!has_fence_quorum()) {
+    return;
+  }
+  query_time_ = query_time_.value_or(now);
+  for (MemberState& member : members_) {
+    if (member.unanswered_count == 0) {
+      member.due_time = member_timeout_ = now;
+    }
+  }
+}
+
+void RosterMonitor::handle_quorum_confirmation(TimePoint now) {
+  query_time_.reset();
+  confirmation_time_ = now;
+}
+
 bool RosterMonitor::needs_renewal(TimePoint now, std::uint32_t rank) {
   const auto is_due = [&](const MemberState& member) {
     return is_signing(member) && member.lease_nonce != 0 && member.granted_lease_nonce == 0 &&
            member.lease_expiry < now + witness::lease_lifetime - witness::lease_renewal_interval;
   };
+  const auto counts_for_fences = [&](const MemberState& member) {
+    return is_signing(member) || member.is_erased;
+  };
   if (retirement_mark_ != 0 || count_members(is_due) == 0 ||
-      count_signers() < witness::fence_quorum || fences_.get_oldest_age(now) > fence_age_max) {
+      count_members(counts_for_fences) < witness::fence_quorum ||
+      fences_.get_oldest_age(now) > fence_age_max) {
     renewal_need_time_.reset();
     return false;
   }

@@ -19,6 +19,9 @@ struct MemberState {
   UserId user{};
   /// The latest that a role report has proved.
   Address address;
+  /// The source of a MemberNotice. Directives go there while the member answers them.
+  std::optional<Address> notice_source;
+  TimePoint notice_time;
   std::uint64_t state_location = 0;
   /// The latest under which a role report has offered the key; 0 if it is unknown.
   std::uint32_t login_epoch = 0;
@@ -29,6 +32,7 @@ struct MemberState {
 
   TimePoint due_time;
   TimePoint send_time;
+  TimePoint report_time = TimePoint::min();
   /// Of the last directive that the due time has caused, and of the latest report.
   std::uint64_t sent_nonce = 0;
   std::uint64_t report_nonce = 0;
@@ -88,6 +92,17 @@ class RosterMonitor {
   std::optional<crypto::PublicKey> find_reporter_key(const proto::WitnessReport& report) const;
   /// Returns the users whose fence the authentic `report` finishes in this roster.
   std::vector<UserId> handle_report(TimePoint now, const proto::WitnessReport& report);
+
+  /// The member has asked for directives from `source`.
+  void handle_directive_request(TimePoint now, std::size_t member_index, const Address& source);
+
+  /// A replica that reaches no fence quorum asks through the log whether another does. Call every
+  /// second. Returns the query or the confirmation that is due.
+  std::optional<proto::RosterCommand> poll_quorum_command(TimePoint now);
+  void handle_quorum_query(TimePoint now);
+  void handle_quorum_confirmation(TimePoint now);
+  /// Returns whether some replica has lately confirmed that it can run this roster's fences.
+  bool has_confirmed_quorum() const { return confirmation_time_.has_value(); }
 
   /// Returns whether this replica should renew the leases now.
   bool needs_renewal(TimePoint now, std::uint32_t rank);
@@ -160,6 +175,10 @@ class RosterMonitor {
   std::uint64_t renewal_proposal_id_ = 0;
   TimePoint next_renewal_time_;
   std::optional<TimePoint> renewal_need_time_;
+  TimePoint next_query_time_ = TimePoint::min();
+  /// Of the first query since the last confirmation.
+  std::optional<TimePoint> query_time_;
+  std::optional<TimePoint> confirmation_time_;
 };
 
 }  // namespace cedarline::directory

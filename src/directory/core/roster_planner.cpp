@@ -28,6 +28,10 @@ constexpr Backoff creation_backoff{5s, 160s};
 constexpr Duration table_progress_timeout = 2min;
 /// Longer than a candidate's report stays current, so a stopped peer is not chosen again.
 constexpr Duration exclusion_duration = 90s;
+/// From a roster's creation until another replica has confirmed its quorum, if any can.
+constexpr Duration quorum_confirmation_timeout = 8s;
+/// A member that no role report locates for this long is unreachable for supernodes.
+constexpr Duration notice_source_age_max = 2min;
 /// A replica that has run this long has a role report of every candidate.
 constexpr Duration candidate_discovery_time = 90s;
 /// A choice among a sample of this size holds the state's lock for about 1 ms.
@@ -120,7 +124,10 @@ std::vector<MemberOption> list_incumbents(TimePoint now, const ReplicatedState& 
     const bool has_other_key = reported != nullptr && reported->key != member.key;
     const bool has_left = is_absent_for(member, now, is_urgent ? 0s : absence_max) &&
                           (trusts_silence || reported == nullptr || !pool.is_available(*reported));
-    const bool has_failed = has_left || member.is_erased || (has_other_key && member.is_absent()) ||
+    const bool is_unreachable =
+        member.notice_source && now - member.notice_time > notice_source_age_max;
+    const bool has_failed = has_left || is_unreachable || member.is_erased ||
+                            (has_other_key && member.is_absent()) ||
                             pool.get_listing(member.address) == Listing::evicted ||
                             !is_login_current(state, member.user, member.login_epoch);
     WitnessCandidate candidate =
@@ -265,10 +272,13 @@ std::optional<proto::RosterCommand> RosterPlanner::plan_new_roster(const View& v
 std::optional<proto::RosterCommand> RosterPlanner::review_unleased_roster(
     const View& view, const RosterMonitor& monitor) {
   const auto has_failed = [&](const MemberState& member) {
-    return member.is_absent() || (!monitor.is_signing(member) &&
-                                  view.now - member.table_progress_time > table_progress_timeout);
+    return member.is_absent()
+               ? !monitor.has_confirmed_quorum() || is_absent_for(member, view.now, absence_max)
+               : !monitor.is_signing(member) &&
+                     view.now - member.table_progress_time > table_progress_timeout;
   };
-  if (witness::roster_size - monitor.count_members(has_failed) >= witness::fence_quorum) {
+  if (monitor.get_age(view.now) < quorum_confirmation_timeout ||
+      witness::roster_size - monitor.count_members(has_failed) >= witness::fence_quorum) {
     return std::nullopt;
   }
   for (const MemberState& member : monitor.get_members() | std::views::filter(has_failed)) {

@@ -3,6 +3,7 @@
 #include <cmath>
 #include <ranges>
 
+#include "directory/core/member_erasures.hpp"
 #include "directory/core/store_format.hpp"
 #include "protocol/directory/datagram_type.hpp"
 #include "protocol/directory/directive.hpp"
@@ -21,6 +22,8 @@ constexpr std::size_t succession_quorum = witness::permit_quorum;
 constexpr std::size_t directives_per_call_max = 96;
 /// They fit the request that ends them.
 constexpr int listed_waits_max = 64;
+/// Each takes a signature check and a pass over all members: together at most 5% of a core.
+constexpr Rate notice_rate{.units_per_second = 400, .burst_units = 800};
 
 bool is_usable(TimePoint now, const RosterMonitor& monitor) {
   return !monitor.get_roster().is_retiring() &&
@@ -30,7 +33,8 @@ bool is_usable(TimePoint now, const RosterMonitor& monitor) {
 
 // One without a lease ends as soon as a fence is stuck on it.
 bool is_blocking(const RosterMonitor& monitor) {
-  return monitor.get_roster().renewal_count() > 0 && !monitor.has_fence_quorum();
+  return monitor.get_roster().renewal_count() > 0 && !monitor.has_fence_quorum() &&
+         !monitor.has_confirmed_quorum();
 }
 
 std::uint32_t round_up_to_seconds(Duration duration) {
@@ -75,6 +79,16 @@ bool RosterService::handle_entry(TimePoint now, const RosterEvents& events) {
   for (const auto& [position, proposal_id] : events.renewals) {
     if (const auto match = monitors_.find(position); match != monitors_.end()) {
       match->second.handle_renewal(now, proposal_id);
+    }
+  }
+  for (const std::uint64_t position : events.quorum_queries) {
+    if (const auto match = monitors_.find(position); match != monitors_.end()) {
+      match->second.handle_quorum_query(now);
+    }
+  }
+  for (const std::uint64_t position : events.quorum_confirmations) {
+    if (const auto match = monitors_.find(position); match != monitors_.end()) {
+      match->second.handle_quorum_confirmation(now);
     }
   }
   for (const UserId user : events.fence_users) {
@@ -145,21 +159,43 @@ void RosterService::handle_erasure(TimePoint now, UserId user, std::uint64_t sta
   if (state_location == 0 || !member_locations_.contains(state_location)) {
     return;
   }
-  for (const auto& [position, monitor] : monitors_) {
-    for (std::uint32_t index = 0; index < witness::roster_size; ++index) {
-      if (const MemberState& member = monitor.get_members()[index];
-          member.user == user && member.state_location == state_location && !member.erasure_time) {
-        proto::RosterCommand command;
-        command.set_position(position);
-        command.set_erase_member(index);
-        propose_command(now, std::move(command));
-      }
+  propose_commands(now, list_erasure_commands(monitors_, [&](const MemberState& member) {
+                     return member.user == user && member.state_location == state_location;
+                   }));
+}
+
+void RosterService::handle_member_notice(TimePoint now, const Endpoint& source,
+                                         const witness::MemberNotice& notice) {
+  std::unique_lock lock(mutex_);
+  const bool is_admitted = source.protocol == Protocol::udp && !monitors_.empty() &&
+                           notice_limiter_.try_consume(now, notice_rate, source.address.ip);
+  lock.unlock();
+  if (!is_admitted || !verify_member_notice(suite_, notice)) {
+    return;
+  }
+  lock.lock();
+  if (notice.kind == witness::MemberNotice::Kind::erasure) {
+    propose_commands(now, list_erasure_commands(monitors_, [&](const MemberState& member) {
+                       return member.key == notice.key && !member.is_present();
+                     }));
+    return;
+  }
+  for (RosterMonitor& monitor : monitors_ | std::views::values) {
+    const auto members = monitor.get_members();
+    if (const auto member = std::ranges::find(members, notice.key, &MemberState::key);
+        member != members.end()) {
+      monitor.handle_directive_request(now, member - members.begin(), source.address);
+      lower_timeout(monitor.poll_timeout());
     }
   }
 }
 
 bool RosterService::try_handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram,
                                         Transport& transport) {
+  if (const auto notice = witness::parse_member_notice(datagram)) {
+    handle_member_notice(now, source, *notice);
+    return true;
+  }
   if (const auto header = wire::parse_header(datagram);
       header && header->family == wire::Family::witness) {
     const auto reply = publisher_.answer_query(datagram);
@@ -264,9 +300,7 @@ std::optional<Duration> RosterService::find_blocked_time(TimePoint now, UserId u
 std::optional<Duration> RosterService::find_wait_before(TimePoint now, UserId user,
                                                         std::uint64_t position) const {
   if (!table_.is_settled(user)) {
-    // The handover usually ends it within one witness wait.
-    const Duration wait = state_.get_lease_timers().get_history_wait(now);
-    return std::min(wait, std::max<Duration>(witness::lease_wait - wait, maintenance_interval));
+    return state_.get_lease_timers().get_history_wait(now);
   }
   std::optional<Duration> wait;
   for (const proto::LiveRoster* roster : table_.list_covering_rosters(user, position)) {
@@ -329,10 +363,20 @@ void RosterService::propose_command(TimePoint now, proto::RosterCommand command)
   proposer_.add_commands(now, encode_roster_command(std::move(command)));
 }
 
+void RosterService::propose_commands(TimePoint now, std::vector<proto::RosterCommand> commands) {
+  for (proto::RosterCommand& command : commands) {
+    propose_command(now, std::move(command));
+  }
+}
+
 void RosterService::maintain_rosters(TimePoint now) {
   for (RosterMonitor& monitor : monitors_ | std::views::values) {
     for (const UserId user : monitor.update_erasures(now)) {
       fence_checks_.emplace(now, user);
+    }
+    if (auto command = monitor.poll_quorum_command(now);
+        command && proposer_.has_recent_commit(now)) {
+      propose_command(now, *std::move(command));
     }
   }
   publisher_.publish_rosters(table_);
@@ -344,9 +388,9 @@ void RosterService::maintain_rosters(TimePoint now) {
       !std::ranges::equal(monitors_, table_.get_rosters(), has_position)) {
     return;
   }
-  for (proto::RosterCommand& command : adoption_.list_commands()) {
-    propose_command(now, std::move(command));
-  }
+  propose_commands(now, adoption_.list_commands());
+  propose_commands(now,
+                   list_implied_erasures(monitors_, state_.get_pool().get_witness_candidates()));
   if (!table_.get_unsettled_ranges().empty() &&
       state_.get_lease_timers().get_history_wait(now) == 0s) {
     proto::RosterCommand command;
@@ -383,7 +427,8 @@ std::optional<proto::RosterCommand> RosterService::find_roster_command(TimePoint
   };
   proto::RosterCommand command;
   if (state_.get_lease_timers().get_roster_wait(now, roster.position()) == 0s ||
-      (roster.renewal_count() == 0 && monitor.get_fences().has_unanswered_fence())) {
+      (roster.renewal_count() == 0 && !monitor.has_confirmed_quorum() &&
+       monitor.get_fences().has_unanswered_fence())) {
     command.set_expire_roster(roster.renewal_count());
   } else if (roster.is_retiring()) {
     if (monitor.count_members([&](const MemberState& member) {

@@ -5,11 +5,13 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "base/shared_rate_limiter.hpp"
 #include "directory/core/proposer.hpp"
 #include "directory/core/roster_handover.hpp"
 #include "directory/core/roster_planner.hpp"
 #include "directory/core/roster_publisher.hpp"
 #include "protocol/directory/admin.pb.h"
+#include "protocol/witness/member_notice.hpp"
 
 namespace cedarline::directory {
 
@@ -34,7 +36,7 @@ class RosterService {
   bool handle_entry(TimePoint now, const RosterEvents& events);
   /// `user` has proved its password from `state_location`, which has no witness key.
   void handle_erasure(TimePoint now, UserId user, std::uint64_t state_location);
-  /// Returns false unless `datagram` is a witness's report or a query for rosters.
+  /// Returns false unless `datagram` is a witness's report or notice, or a query for rosters.
   bool try_handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram,
                            Transport& transport);
   /// Without `is_serving`, it sends and proposes nothing.
@@ -64,6 +66,8 @@ class RosterService {
 
   /// Returns null if the report's roster is not live.
   RosterMonitor* find_monitor(const proto::WitnessReport& report);
+  void handle_member_notice(TimePoint now, const Endpoint& source,
+                            const witness::MemberNotice& notice);
   void update_monitors(TimePoint now);
   void update_fence(TimePoint now, UserId user);
   /// The caller of these holds both locks.
@@ -77,6 +81,7 @@ class RosterService {
   /// Returns whether the predecessors know of `successor`, and tells them otherwise.
   bool announce_succession(TimePoint now, const RosterMonitor& successor);
   void propose_command(TimePoint now, proto::RosterCommand command);
+  void propose_commands(TimePoint now, std::vector<proto::RosterCommand> commands);
   void update_status(TimePoint now);
   void lower_timeout(TimePoint time);
   void publish_timeout();
@@ -98,6 +103,7 @@ class RosterService {
   RecordAdoption adoption_;
   bool is_record_outdated_ = true;
   RateLimiter page_limiter_;
+  SharedRateLimiter notice_limiter_;
   /// When to check whether each user's fence has finished, and to propose its end.
   absl::btree_set<std::pair<TimePoint, UserId>> fence_checks_;
   TimePoint maintenance_time_;

@@ -266,6 +266,10 @@ bool RosterTable::apply_roster_command(proto::LiveRoster& roster,
   } else if (command.has_end_last_roster() && !is_current(roster) &&
              list_predecessors(roster).empty()) {
     settle_range(get_range(roster));
+  } else if (command.has_query_quorum()) {
+    events_.quorum_queries.push_back(roster.position());
+  } else if (command.has_confirm_quorum()) {
+    events_.quorum_confirmations.push_back(roster.position());
   } else {
     return false;
   }

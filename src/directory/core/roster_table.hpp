@@ -40,9 +40,13 @@ struct RosterEvents {
   std::vector<UserId> fence_users;
   /// The users who have added a block.
   std::vector<UserId> blocking_users;
+  /// The positions that query_quorum and confirm_quorum have named.
+  std::vector<std::uint64_t> quorum_queries;
+  std::vector<std::uint64_t> quorum_confirmations;
 
   bool is_empty() const {
-    return !has_roster_change && fence_users.empty() && blocking_users.empty();
+    return !has_roster_change && fence_users.empty() && blocking_users.empty() &&
+           quorum_queries.empty() && quorum_confirmations.empty();
   }
 };
 

@@ -11,6 +11,7 @@ enum class DatagramType : std::uint8_t {
   permit_request,        ///< From a supernode to a witness.
   confirmation_request,  ///< The same, for a ticket.
   attestation,           ///< The answer to both.
+  member_notice,         ///< From a witness to a replica.
 };
 
 inline wire::Writer start_datagram(DatagramType type) {

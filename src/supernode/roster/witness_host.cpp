@@ -10,6 +10,8 @@ constexpr Duration supernode_gossip_interval = 10s;
 constexpr Duration candidate_gossip_interval = 30s;
 /// Each announcement goes to one supernode, which may fail before it has passed the change on.
 constexpr Backoff announcement_backoff{1s, 10min};
+/// Every member repeats its notice throughout an outage of the directory.
+constexpr Backoff notice_backoff{2s, 16s};
 
 }  // namespace
 
@@ -66,7 +68,23 @@ void WitnessHost::handle_tick(TimePoint now, bool is_reachable, const Address& a
   if (witness_.is_member()) {
     announce_address(now, address);
   }
+  notify_replicas(now);
   cache_.store_changes(now);
+}
+
+void WitnessHost::notify_replicas(TimePoint now) {
+  const auto kind = witness_.find_due_notice(now);
+  if (!kind) {
+    notice_count_ = 0;
+  } else if (now >= notice_time_) {
+    notice_time_ = now + notice_backoff.get_limit(notice_count_++);
+    const Bytes notice = witness_.sign_notice(*kind);
+    for (const Address& replica : context_.config.network.replicas) {
+      if (replica.ip != 0) {
+        context_.transport.send_in_class({replica}, notice, TrafficClass::attachment);
+      }
+    }
+  }
 }
 
 void WitnessHost::exchange_summaries(TimePoint now) {

@@ -28,6 +28,7 @@ class WitnessHost {
 
  private:
   void exchange_summaries(TimePoint now);
+  void notify_replicas(TimePoint now);
   void announce_address(TimePoint now, const Address& address);
 
   overlay::Context& context_;
@@ -41,6 +42,8 @@ class WitnessHost {
   std::optional<std::uint64_t> directory_digest_;
   TimePoint announcement_time_ = TimePoint::min();
   int announcement_count_ = 0;
+  TimePoint notice_time_ = TimePoint::min();
+  int notice_count_ = 0;
 };
 
 }  // namespace cedarline::supernode

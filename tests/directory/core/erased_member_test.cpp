@@ -72,6 +72,22 @@ TEST_F(ErasedMemberTest, OtherLocationUserOrPasswordErasesNothing) {
   EXPECT_EQ(load_table().get_rosters().begin()->second.erased_members(), 0U);
 }
 
+TEST_F(ErasedMemberTest, SuccessorKeepsTheErasuresOfTheMembersThatItKeeps) {
+  for (std::uint32_t index = 0; index < 9; ++index) {
+    witnesses[index].set_running(false);
+    ASSERT_TRUE(start_sign_in(get_name(index), index + 1).wait_until_signed_in(reply_deadline));
+  }
+  network.run_for(30s);
+  add_witnesses(1);
+  ASSERT_TRUE(wait_until([&] { return !load_table().get_rosters().contains(1); }, 2min));
+  stop_members(3);
+  network.run_for(10s);
+  EXPECT_TRUE(start_sign_in("ann", 100).wait_until_signed_in(15s));
+  network.run_for(witness::lease_renewal_interval + 2min);
+  EXPECT_GT(std::chrono::seconds(get_status().lease_remaining_s),
+            witness::lease_lifetime - witness::lease_renewal_interval - 30s);
+}
+
 TEST_F(ErasedMemberTest, MemberThatStillAnswersMustAcknowledge) {
   ASSERT_TRUE(start_sign_in(get_name(0), 1).wait_until_signed_in(reply_deadline));
   network.run_for(2 * witness::witness_wait);
