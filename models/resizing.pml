@@ -14,6 +14,9 @@
  *   RAISE_ON_A_MAJORITY    the count rises once a majority of the new count has the configuration
  *   LATE_ADDRESS_USE       a replica counts the added addresses only once the count has risen
  *   UNSTORED_REDUCTION     voters are removed before a majority has stored the lower count
+ *   SHORT_LISTS_OF_ANY_AGE a replica drops the added addresses for a majority that lists none, even if
+ *                          only its own disk holds the newest configuration
+ *   ONE_SHORT_LIST         it drops them for one such replica
  * And with an even count, whose formation may lack one participant:
  *   ABSENCE_IN_ADDITION    it may also once an added replica participates (4 and 5)
  *   UNANNOUNCED_REDUCTION  the count falls before a configuration has forbidden that (5 and 6)
@@ -56,11 +59,14 @@ byte old_count;
 byte old_participants;
 bool old_needs_all;
 bool is_old_replaced;
+/* A machine that holds `old` may list no added address. */
+bool is_old_before_addition;
 /* The disks that have a newer configuration than `old`. */
 byte newer;
 
 hidden byte offering;
 hidden byte faulty;
+hidden byte short_lists;
 
 #define QUORUM_SIZE MAJORITY((COUNT(voters) > quorum_count -> COUNT(voters) : quorum_count))
 #define HAS_QUORUM (COUNT(running) >= QUORUM_SIZE)
@@ -106,6 +112,18 @@ hidden byte faulty;
 #define USES_ADDED_ADDRESSES (!IS_SUBSET(participants, RANGE(initial_count)))
 #endif
 
+#ifdef SHORT_LISTS_OF_ANY_AGE
+#define MAY_TRUST_SHORT_LISTS true
+#else
+#define MAY_TRUST_SHORT_LISTS is_old_before_addition
+#endif
+
+#ifdef ONE_SHORT_LIST
+#define SHORT_LIST_COUNT_MIN 1
+#else
+#define SHORT_LIST_COUNT_MIN MAJORITY(old_count)
+#endif
+
 /* A formation takes the lower count from one disk, and drops the placeholder of the higher one. */
 #define MAY_FORM_EARLY (MISSING_MAX(initial_count) > 0 && IS_SUBSET(participants, RANGE(count)))
 
@@ -142,6 +160,18 @@ inline check_formations(current) {
         assert(COUNT(faulty) > FAULTY_MAX(count))
      :: else
      fi;
+     /* The machines `short_lists` are rolled back, with replica.toml, to before the addition. A
+      * participant that has used the added addresses then takes its own list for outdated. */
+     short_lists = 1;
+     do
+     :: short_lists > RANGE(old_count) || old_count == ADDRESS_COUNT || offering != old_participants ||
+        !MAY_TRUST_SHORT_LISTS -> break
+     :: else ->
+        assert(COUNT(short_lists) < SHORT_LIST_COUNT_MIN ||
+               (offering & with_all_addresses & ~short_lists) == 0 ||
+               COUNT(short_lists | faulty) > FAULTY_MAX(count));
+        short_lists++
+     od;
      /* The loss condition that `status` reports. */
      assert(COUNT(faulty) + COUNT(old_participants & ~offering) >= MAJORITY(old_count) ||
             old_needs_all);
@@ -229,7 +259,8 @@ end:
        old_count == 0 ->
        old_count = count;
        old_participants = participants;
-       old_needs_all = needs_all
+       old_needs_all = needs_all;
+       is_old_before_addition = IS_ADDITION && with_all_addresses == 0 && !USES_ADDED_ADDRESSES
      }
   /* The operator may also cancel the reduction. */
   :: d_step { HAS_QUORUM && NEEDS_ANNOUNCEMENT -> needs_all = !needs_all; commit_configuration() }

@@ -25,6 +25,7 @@ WEAKENED_RULES = [
                                       "ALL_PARTICIPANTS_VOTE", "INHERITED_REMOVAL",
                                       "SHRINKING_QUORUM", "PROMOTED_PARTICIPANT"]),
     ("resizing", "((faulty", ["MAJORITY_OF_ADDRESSES", "LATE_ADDRESS_USE", "UNSTORED_REDUCTION"]),
+    ("resizing", "short_lists", ["SHORT_LISTS_OF_ANY_AGE", "ONE_SHORT_LIST"]),
     ("resizing", ">quorum_count", ["RAISE_ON_A_MAJORITY"]),
     ("suspension", "has_backup", ["SUSPENSION_IN_MEMORY", "ANSWER_WHILE_SUSPENDED",
                                   "UNORDERED_CHANGES"]),

@@ -1,6 +1,8 @@
 #include "directory/recovery/configuration.hpp"
 
+#include <algorithm>
 #include <tuple>
+#include <utility>
 
 #include "directory/recovery/history.hpp"
 
@@ -81,6 +83,24 @@ ReplicaSet find_needed_participants(const ClusterView& view) {
       is_subset(participants, make_replica_range(configuration.replica_count())) &&
       quorum.is_reached_by(voters.count());
   return may_lack_absent ? present : participants;
+}
+
+bool has_outdated_addresses(const ClusterView& view) {
+  const Configuration newest = find_newest_configuration(view);
+  const ReplicaSet replicas = make_replica_range(newest.replica_count());
+  if (newest.replica_count() >= view.get_replica_count() || !replicas[view.own_index] ||
+      !is_subset(newest.participants(), replicas)) {
+    return false;
+  }
+  const ReplicaSet with_short_list = replicas & view.select_replicas([&](auto& status) {
+    return std::cmp_equal(status.peer_addresses_size(), newest.replica_count());
+  });
+  const auto has_newest = [&](std::uint32_t index) {
+    const Generation* const generation = find_disk_generation(view, index);
+    return generation != nullptr && !is_older(generation->configuration(), newest);
+  };
+  return Quorum::from_configuration(newest).is_reached_by(with_short_list.count()) &&
+         std::ranges::any_of(list_indexes(with_short_list), has_newest);
 }
 
 bool is_older(const Configuration& configuration, const Configuration& other) {

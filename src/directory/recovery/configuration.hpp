@@ -22,6 +22,11 @@ Configuration find_newest_configuration(const ClusterView& view);
 /// needs. Of an even count it may lack one that does not answer.
 ReplicaSet find_needed_participants(const ClusterView& view);
 
+/// Whether the own peer_addresses lists replicas that the directory does not have: the newest
+/// configuration lacks them, and so do the lists of a majority, of which one holds it. For an
+/// addition to have followed, that majority and the own disk would all have to be rolled back.
+bool has_outdated_addresses(const ClusterView& view);
+
 bool is_older(const Configuration& configuration, const Configuration& other);
 
 }  // namespace cedarline::directory::recovery

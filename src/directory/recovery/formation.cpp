@@ -315,7 +315,8 @@ ReplicaSet find_missing_replicas(const ClusterView& view, ReplicaSet available) 
   // The count may have risen since. A minority of disks could all be rolled back to before that,
   // and one more replica may have missed it.
   if (const ReplicaSet unavailable = make_replica_range(used_count) & ~available;
-      missing.none() && configuration.replica_count() < used_count && unavailable.count() > 1) {
+      missing.none() && configuration.replica_count() < used_count && unavailable.count() > 1 &&
+      !has_outdated_addresses(view)) {
     return unavailable;
   }
   return missing;

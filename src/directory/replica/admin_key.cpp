@@ -1,5 +1,9 @@
 #include "directory/replica/admin_key.hpp"
 
+#include <sstream>
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <fmt/format.h>
 
 #include "config/values.hpp"
@@ -13,6 +17,27 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::int64_t admin_key_format_version = 1;
+
+/// Returns the lines of that table in lower case and without comments, whatever the syntax of the
+/// others, or "" if the file cannot be read.
+std::string read_admin_key_lines(const fs::path& config_file) try {
+  std::istringstream text(runtime::read_file(config_file).value_or(""));
+  std::string table;
+  bool is_in_table = false;
+  for (std::string line; std::getline(text, line);) {
+    line.resize(std::min(line.size(), line.find('#')));
+    const bool names_table = absl::StrContains(line, "admin_keys");
+    if (absl::StripLeadingAsciiWhitespace(line).substr(0, 1) == "[") {
+      is_in_table = names_table;
+    }
+    if (is_in_table || names_table) {
+      table += absl::AsciiStrToLower(line) + '\n';
+    }
+  }
+  return table;
+} catch (const std::exception&) {
+  return {};
+}
 
 }  // namespace
 
@@ -47,6 +72,13 @@ std::vector<AdminKey> read_admin_keys(const config::Table& table) {
     keys.push_back({*normalized, value.to_key()});
   }
   return keys;
+}
+
+std::size_t erase_unlisted_admin_keys(const fs::path& config_file, std::vector<AdminKey>& keys) {
+  const std::string table = read_admin_key_lines(config_file);
+  return std::erase_if(keys, [&](const AdminKey& key) {
+    return !absl::StrContains(table, config::format_hex(key.public_key));
+  });
 }
 
 std::string format_admin_keys(const std::vector<AdminKey>& keys) {

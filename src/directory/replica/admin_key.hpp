@@ -16,6 +16,10 @@ inline constexpr std::size_t admin_key_count_max = 64;
 /// Both throw InputError.
 crypto::SigningKeyPair load_admin_key_file(const std::filesystem::path& path);
 std::vector<AdminKey> read_admin_keys(const config::Table& table);
+/// For a replica.toml that does not load: erases each of `keys` that its text does not list, and
+/// all if it cannot be read. Returns their number.
+std::size_t erase_unlisted_admin_keys(const std::filesystem::path& config_file,
+                                      std::vector<AdminKey>& keys);
 
 void write_admin_key_file(const std::filesystem::path& path, const crypto::SigningKeyPair& keys);
 /// Returns the table with its header.

@@ -4,9 +4,13 @@
 
 #include <csignal>
 
+#include <absl/strings/str_join.h>
+
 #include "base/result.hpp"
 #include "directory/disk/media_error.hpp"
+#include "directory/recovery/configuration.hpp"
 #include "directory/recovery/reconfiguration.hpp"
+#include "directory/replica/admin_key.hpp"
 #include "directory/replica/file_repair.hpp"
 #include "directory/replica/history_keeper.hpp"
 #include "directory/replica/key_file.hpp"
@@ -33,6 +37,8 @@ static_assert(replica_count_max == peer_address_count_max);
 constexpr Duration maintenance_interval = 100ms;
 constexpr Duration runtime_check_interval = 1s;
 constexpr Duration address_repair_interval = 10s;
+/// `add-replicas` tells one replica after another, so each keeps a longer list for this long.
+constexpr Duration addition_duration_max = 1min;
 
 SupervisorOptions make_supervisor_options(const ReplicaConfig& config,
                                           const RuntimeDirectory& runtime_directory) {
@@ -70,6 +76,7 @@ class Replica {
           const IdentityVerifier& verify_identity_token)
       : loop_(loop),
         config_file_(std::move(config_file)),
+        loaded_config_(config),
         runtime_directory_(config.runtime_directory),
         state_(make_supervisor_options(config, runtime_directory_)),
         forwarder_(state_),
@@ -91,7 +98,8 @@ class Replica {
     control_server_.emplace(
         state_, ControlServer::Handlers{std::bind_front(&Replica::handle_resize, this),
                                         std::bind_front(commit_suspension, std::ref(service_))});
-    save_file_copies(config);
+    save_file_copy(config_file_);
+    std::ranges::for_each(list_key_and_network_files(config), save_file_copy);
     log_event("replica_started", {{"replica", config.index}});
     maintenance_timer_.set_deadline(runtime::read_boot_clock());
     store_thread_ = start_repeating_thread(
@@ -113,12 +121,26 @@ class Replica {
 
   ~Replica() { store_thread_.request_stop(); }
 
-  /// A bad file leaves the previous configuration in force.
-  void reload_config() try {
+  /// A bad file leaves its previous settings in force, but no key that it or another file revokes.
+  void reload_config() {
     const std::scoped_lock lock(config_mutex_);
-    apply_config_file();
-  } catch (const std::exception& error) {
-    log_failure("config_rejected", error.what());
+    std::vector<std::string> errors;
+    try {
+      apply_config_file();
+    } catch (const std::exception& error) {
+      errors.emplace_back(error.what());
+      revoke_unlisted_admin_keys();
+    }
+    try {
+      apply_key_files();
+    } catch (const std::exception& error) {
+      errors.emplace_back(error.what());
+    }
+    if (errors.empty()) {
+      log_event("config_reloaded", {{"network_serial", service_.keys.load()->network_serial}});
+    } else {
+      log_failure("config_rejected", absl::StrJoin(errors, "; "));
+    }
   }
 
  private:
@@ -186,6 +208,26 @@ class Replica {
     log_failure("peer_addresses_outdated", error.what());
   }
 
+  /// A machine may be rolled back to before `remove-replicas`, or that command may have missed it.
+  void remove_outdated_peer_addresses(TimePoint now) try {
+    const std::unique_lock lock(config_mutex_, std::try_to_lock);
+    if (!lock || now < address_removal_time_) {
+      return;
+    }
+    const recovery::ClusterView view = state_.get_view();
+    if (!view.get_own_status().member().has_leader() || !recovery::has_outdated_addresses(view)) {
+      return;
+    }
+    address_removal_time_ = now + address_repair_interval;
+    const std::uint32_t replica_count = recovery::find_newest_configuration(view).replica_count();
+    check_address_count(replica_count);
+    rewrite_peer_addresses(config_file_, replica_count, {});
+    apply_config_file();
+    log_event("peer_addresses_removed", {{"replica_count", replica_count}});
+  } catch (const std::exception& error) {
+    log_failure("peer_addresses_outdated", error.what());
+  }
+
   void check_address_count(std::uint32_t address_count) const {
     recovery::ReplicaSet needed(
         state_.member_status.load().generation().configuration().participants());
@@ -197,21 +239,41 @@ class Replica {
   void apply_config_file() {
     const ReplicaConfig config = load_replica_config(config_file_);
     check_address_count(config.peer_addresses.size());
-    const auto keys = load_keys(config);
-    check_key_change(*service_.keys.load(), *keys);
-    save_file_copies(config);
-    set_keys(keys);
+    if (config.peer_addresses.size() > loaded_config_.peer_addresses.size()) {
+      address_removal_time_ = runtime::read_boot_clock() + addition_duration_max;
+    }
+    loaded_config_ = config;
+    publish_admin_keys();
+    save_file_copy(config_file_);
     peer_resolver_.set_addresses(config.peer_addresses);
     service_.config.modify([&](ReplicaConfig& current) {
       current.policy = config.policy;
       current.sign_in_capacity = config.sign_in_capacity;
     });
-    log_event("config_reloaded", {{"network_serial", keys->network_serial}});
   }
 
-  void save_file_copies(const ReplicaConfig& config) const {
-    save_file_copy(config_file_);
-    std::ranges::for_each(list_key_and_network_files(config), save_file_copy);
+  void apply_key_files() {
+    const auto keys = load_keys(loaded_config_);
+    check_key_change(*service_.keys.load(), *keys);
+    std::ranges::for_each(list_key_and_network_files(loaded_config_), save_file_copy);
+    set_keys(keys);
+  }
+
+  void revoke_unlisted_admin_keys() {
+    if (erase_unlisted_admin_keys(config_file_, loaded_config_.admin_keys) > 0) {
+      publish_admin_keys();
+      // A repair from the previous copy would list those keys again.
+      save_file_copy(config_file_);
+    }
+  }
+
+  void publish_admin_keys() {
+    auto keys = std::make_shared<DirectoryKeys>(*service_.keys.load());
+    keys->admin_keys = loaded_config_.admin_keys;
+    service_.keys.store(keys);
+    std::vector<std::string> names;
+    std::ranges::transform(keys->admin_keys, std::back_inserter(names), &AdminKey::name);
+    log_event("admin_keys_loaded", {{"names", names}});
   }
 
   void set_keys(const std::shared_ptr<const DirectoryKeys>& keys) {
@@ -248,6 +310,7 @@ class Replica {
     maintenance_timer_.set_deadline(now + maintenance_interval);
     update_history();
     add_missing_peer_addresses(now);
+    remove_outdated_peer_addresses(now);
     peer_resolver_.resolve_addresses();
     const ReplicaHealth health = assess_health(state_, service_);
     if (health.state != logged_health_.state || health.is_leader != logged_health_.is_leader) {
@@ -261,8 +324,11 @@ class Replica {
 
   runtime::EventLoop& loop_;
   const std::filesystem::path config_file_;
-  /// Held while config_file_ is rewritten or applied.
+  /// Held while config_file_ is rewritten or applied, and around the next two members.
   std::mutex config_mutex_;
+  /// The last valid contents of config_file_, without the admin keys that were revoked since.
+  ReplicaConfig loaded_config_;
+  TimePoint address_removal_time_ = TimePoint::min();
   ServiceState service_;
   RuntimeDirectory runtime_directory_;
   StoredKeyReports stored_key_reports_{runtime_directory_.get_path()};

@@ -273,6 +273,41 @@ TEST_F(ResizeTest, RemainingReplicasRestartAfterAnInterruptedRemoval) {
   expect_service();
 }
 
+TEST_F(ResizeTest, ReplicasRestartWithAMachineThatIsRolledBackToBeforeARemoval) {
+  tier.clear_faults();
+  resize_tier(5);
+  const Disk copy = get_disk(2);
+  resize_tier(3);
+  kill_replicas({3, 4});
+  // The machine returns beside a running quorum, and then while the others are stopped.
+  for (const Indexes& stopped : {Indexes{2}, Indexes{0, 1, 2}}) {
+    kill_replicas(stopped);
+    get_disk(2) = copy;
+    tier.machines[2].address_count = 5;
+    tier.machines[2].used_address_count = 0;
+    start_replicas(stopped);
+    expect_service();
+    tier.run_for(removal_duration);
+    restart_replicas({0, 1, 2});
+    expect_service();
+  }
+}
+
+TEST_F(ResizeTest, ReplicaThatSawAnAdditionBeginDoesNotFormWithTwoMachinesFromBeforeIt) {
+  const std::array copies{get_disk(0), get_disk(1)};
+  set_target(5);
+  start_replicas({3});
+  tier.run_for(removal_duration);
+  kill_until_removed({3});
+  kill_replicas({0, 1, 2});
+  for (const std::uint32_t index : {0, 1}) {
+    get_disk(index) = copies[index];
+    tier.machines[index].address_count = 3;
+  }
+  start_replicas({0, 1, 2});
+  expect_wait(2, "replica 3 and replica 4");
+}
+
 TEST_F(ResizeOfOneTest, ReplicaRestartsBeforeTheAddedOnesStart) {
   set_target(3);
   restart_replicas({0});

@@ -111,7 +111,10 @@ class SimulatedTier::Process final : public SupervisorState {
   void poll_status(std::uint32_t peer_index) {
     do {
       try {
-        const auto get_status = [request = make_status_request(index_)](auto& state, const auto&) {
+        const auto get_status = [request = make_status_request(index_),
+                                 &machine = environment_.machines[peer_index]](auto& state,
+                                                                               const auto&) {
+          state.peer_address_texts.store(std::vector<std::string>(machine.address_count));
           return state.answer_status_request(request);
         };
         const TimePoint request_time = read_clock();

@@ -1,0 +1,61 @@
+"""SIGHUP revokes an admin key that replica.toml no longer lists, whatever else it rejects."""
+
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+
+from administration import Admin
+from cluster import Cluster, Replica, start_replicas
+from driver import run_successfully, wait_until
+from test_key_files import KEY_FILE, is_reload_accepted, rotate_keys
+
+
+def append_to_config(text: str) -> Callable[[Replica], object]:
+    return lambda replica: replica.config_file.write_text(replica.config_file.read_text() + text)
+
+
+FAULTS: dict[str, Callable[[Replica], object]] = {
+    "damaged_key_file": lambda replica: (replica.directory / KEY_FILE).write_text("version ="),
+    "missing_network_file": lambda replica: (replica.directory / "network.toml").unlink(),
+    "unknown_key": append_to_config("misspelled = 1\n"),
+    "syntax_error": append_to_config("[admin_keys\n"),
+}
+
+
+def is_authorized(admin: Admin) -> bool:
+    return bool(admin.try_command("get-account", "nobody")["error"] == "unknown_user")
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+def test_rejected_reload_revokes_the_key_and_keeps_the_others(tmp_path: Path, fault: str) -> None:
+    with Cluster(tmp_path, 1) as cluster:
+        replica, = cluster.replicas
+        key_file = tmp_path / "kim-key.toml"
+        line = run_successfully("create-admin-key", "--out", key_file,
+                                "--name", "kim").strip().splitlines()[-1]
+        text = replica.config_file.read_text().replace("\n[admin_keys]", f"\n[admin_keys]\n{line}")
+        replica.config_file.write_text(text)
+        start_replicas([replica])
+        kim = Admin(tmp_path, key_file)
+        assert is_authorized(kim)
+
+        replica.config_file.write_text(text.replace(line, f"# {line}"))
+        FAULTS[fault](replica)
+        assert not is_reload_accepted(replica)
+        wait_until(lambda: not is_authorized(kim), 2)
+        assert is_authorized(Admin(tmp_path))
+        # A repair of replica.toml uses this copy.
+        assert f"# {line}".encode() in (replica.directory / ".replica.toml.copy").read_bytes()
+
+
+def test_invalid_replica_file_delays_no_key_rotation(tmp_path: Path) -> None:
+    with Cluster(tmp_path, 1) as cluster:
+        replica, = cluster.replicas
+        start_replicas([replica])
+        rotate_keys(replica, "begin")
+        valid_config_file = replica.directory / "valid.toml"
+        valid_config_file.write_text(replica.config_file.read_text())
+        FAULTS["syntax_error"](replica)
+        assert not is_reload_accepted(replica)
+        run_successfully("confirm-network", "--config", valid_config_file)
