@@ -102,12 +102,21 @@ class ClientService final : private ReplicatedLog, private LogFollower::Sink {
     }
   }
 
+  /// The file may be newer than a store that does not serve, as after a restore or a rollback.
   void record_rosters_periodically(const std::stop_token& stop_token) {
+    std::optional<proto::RosterRecord> unwritten_record;
     while (runtime::sleep_unless_stopped(stop_token, checkpoint_interval)) {
+      if (!is_up_to_date_ || !service_.history_fence->get_serving_version()) {
+        continue;
+      }
+      if (auto record = core_.rosters.take_record()) {
+        unwritten_record = std::move(record);
+      }
       try {
-        if (auto record = core_.rosters.take_record()) {
+        if (unwritten_record) {
           write_roster_record(initial_config_.runtime_directory, state_.network_id,
-                              *std::move(record));
+                              *unwritten_record);
+          unwritten_record.reset();
         }
       } catch (const std::system_error& error) {
         log_failure("roster_record_failed", error.what());

@@ -1,0 +1,61 @@
+"""A replica's files outside data_dir, when they are older or newer than its store."""
+
+import shutil
+import signal
+import subprocess
+import time
+import tomllib
+from pathlib import Path
+
+from administration import Admin
+from cluster import Cluster, kill_replicas, start_replicas
+from driver import Network, run_successfully, wait_until
+from test_resize import remove_replicas
+from test_rosters import (SUPERNODE_COUNT, get_config_file, kill_nodes, start_takeover,
+                          wait_for_coverage)
+
+# A replica writes its roster record within a second.
+RECORD_DELAY = 2.5
+
+
+def test_machine_rolled_back_to_before_a_removal_shortens_its_addresses(tmp_path: Path) -> None:
+    with Cluster(tmp_path, 5) as cluster:
+        cluster.import_accounts(40)
+        start_replicas(cluster.replicas)
+        replica = cluster.replicas[2]
+        replica.stop_process(signal.SIGTERM)
+        subprocess.run(["cp", "--archive", replica.directory, tmp_path / "snapshot"], check=True)
+        start_replicas([replica])
+        kill_replicas(remove_replicas(cluster, 3))
+        cluster.write_contacts(cluster.replicas[0])
+
+        kill_replicas(cluster.replicas)
+        shutil.rmtree(replica.directory)
+        (tmp_path / "snapshot").rename(replica.directory)
+        start_replicas(cluster.replicas)
+        wait_until(lambda: replica.get_metric("target_replicas") == 3)
+        assert len(tomllib.loads(replica.config_file.read_text())["peer_addresses"]) == 3
+        wait_until(lambda: Admin(tmp_path).try_command("check-reboot", 0)["ok"])
+        cluster.check_durability()
+
+
+def test_restored_replica_keeps_its_roster_record_until_it_serves(tmp_path: Path) -> None:
+    with Network(tmp_path, "--supernodes", SUPERNODE_COUNT) as network:
+        network.start_user("ann")
+        wait_for_coverage(network)
+        run_successfully("backup", "--config", get_config_file(network.replicas[0]),
+                         "--out", tmp_path / "backup")
+        # Without witnesses, only the statement in the first replica's record ends the wait.
+        kill_nodes(network, network.replicas + network.supernodes)
+        for index, replica in enumerate(network.replicas):
+            run_successfully("restore", "--replace", "--config", get_config_file(replica),
+                             "--from", tmp_path / "backup",
+                             *(["--witness-leases", "none"] if index == 0 else []))
+        record_file = Path(get_config_file(network.replicas[0])).parent / "run/rosters"
+        record = record_file.read_bytes()
+        network.restart_node(network.replicas[0])
+        time.sleep(RECORD_DELAY)
+        assert record_file.read_bytes() == record
+        for replica in network.replicas[1:]:
+            network.restart_node(replica)
+        start_takeover(network, "second").wait_for_event("signed_in")
