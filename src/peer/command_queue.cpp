@@ -11,8 +11,6 @@ using enum CommandKind;
 
 /// An immediate refusal could precede the commands that were sent together with the sign_in.
 constexpr Duration invalid_sign_in_delay = 100ms;
-/// Only a session can revoke the device at the directory, so sign_out lets a resume finish.
-constexpr Duration resume_wait_max = 2s;
 
 bool has_user_argument(CommandKind kind) {
   return api::get_description(kind).has_parameter(api::parameter::user);
@@ -176,9 +174,7 @@ TimePoint CommandQueue::get_wait_end(const WaitingCommand& entry) const {
   if (entry.refusal && (!session_.get_user_name().empty() || session_.is_signing_in())) {
     return entry.arrival_time + invalid_sign_in_delay;
   }
-  return kind == sign_out && session_.is_resume_attempt_open() && session_.get_session() == nullptr
-             ? entry.arrival_time + resume_wait_max
-             : TimePoint::min();
+  return TimePoint::min();
 }
 
 Result<> CommandQueue::check_start(TimePoint now, const WaitingCommand& entry) const {

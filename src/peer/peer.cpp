@@ -118,7 +118,10 @@ struct Peer::Components final : overlay::Listener,
   void store_granted_state(TimePoint now) {
     const auto end_list_write = output.add_write();
     const auto end_supernode_write = output.add_write();
+    const auto end_revocation = output.add_write();
     const TimePoint deadline = session.get_grant_deadline();
+    // Until then, the `session` record holds the id of a previous user.
+    session.await_revocations(now, deadline, end_revocation);
     presence.commit_lists(now, deadline, end_list_write);
     attachments.commit_supernodes(now, deadline, end_supernode_write);
   }

@@ -213,9 +213,6 @@ void FrontEnd::handle_resume_request(TimePoint now, Input& input) {
     sender_.send_failure(input.requester, {ErrorCode::not_signed_in});
     return;
   }
-  if (sign_in_service_.refuse_outdated_version(input.requester, request->application_version)) {
-    return;
-  }
   const SignInCommand command =
       sign_in_service_.prepare_resume(std::get<CredentialId>(input.envelope.key_id), *request);
   if (try_admit(now, input, command.session_id)) {

@@ -3,6 +3,7 @@
 #include "crypto/user_name.hpp"
 #include "directory/core/certificate_release.hpp"
 #include "directory/core/deletion_check.hpp"
+#include "directory/core/device_revocation.hpp"
 #include "directory/core/fence_gate.hpp"
 #include "directory/core/key_renewal.hpp"
 #include "directory/core/list_pages.hpp"
@@ -87,6 +88,10 @@ SignInCommand SignInService::prepare_resume(const CredentialId& device,
 
 void SignInService::propose_resume(TimePoint now, const Requester& requester,
                                    const SignInCommand& command, const ResumeRequest& request) {
+  if (!accepts_version(request.application_version)) {
+    refuse_outdated_resume(now, requester, command);
+    return;
+  }
   if (is_replacement(context_.state, command) &&
       try_refuse_replacement(now, context_, requester, command.user)) {
     return;
@@ -129,15 +134,28 @@ void SignInService::propose_sign_in(TimePoint now, const Requester& requester,
                                               .supernodes = std::move(supernodes)});
 }
 
-bool SignInService::refuse_outdated_version(const Requester& requester,
-                                            std::uint64_t application_version) {
-  if (context_.state.get_settings().accepts_version(ApplicationVersion{application_version})) {
-    return false;
-  }
-  // The client keeps retrying, because the operator may lower the minimum again.
-  context_.sender.send_failure(
-      requester, {ErrorCode::upgrade_required, context_.sampling_random.draw_duration(1min, 5min)});
-  return true;
+bool SignInService::accepts_version(std::uint64_t application_version) const {
+  return context_.state.get_settings().accepts_version(ApplicationVersion{application_version});
+}
+
+// The client keeps retrying, because the operator may lower the minimum again.
+Failure SignInService::make_version_refusal() const {
+  return {ErrorCode::upgrade_required, context_.sampling_random.draw_duration(1min, 5min)};
+}
+
+// A device whose login has ended must hear that at any version, and erase its user's records.
+void SignInService::refuse_outdated_resume(TimePoint now, const Requester& requester,
+                                           const SignInCommand& resume) {
+  context_.propose_read(now, PendingAnswer([this, requester, user = resume.user,
+                                            owner_id = resume.owner_id](TimePoint /*now*/) {
+                          const auto lock = context_.state.lock_for_reading();
+                          const SessionRow* stored = context_.state.get_sessions().find_row(user);
+                          const SessionRow row = stored != nullptr ? *stored : SessionRow{};
+                          context_.sender.send_failure(
+                              requester, row.owner_id == owner_id
+                                             ? make_version_refusal()
+                                             : context_.state.get_ownership_error(row));
+                        }));
 }
 
 bool SignInService::handle_password_request(TimePoint now, const Requester& requester,
@@ -148,11 +166,15 @@ bool SignInService::handle_password_request(TimePoint now, const Requester& requ
     propose_deletion_check(now, context_, requester, request->check_deletion());
     return true;
   }
+  if (request && request->has_revoke_device()) {
+    return propose_device_revocation(now, context_, requester, request->revoke_device());
+  }
   if (!request || crypto::normalize_user_name(request->user_name()) != request->user_name()) {
     return false;
   }
   const UserId user = crypto::derive_user_id(request->user_name());
-  if (!request->has_renew() && refuse_outdated_version(requester, request->application_version())) {
+  if (!request->has_renew() && !accepts_version(request->application_version())) {
+    context_.sender.send_failure(requester, make_version_refusal());
     return true;
   }
   if (request->has_use_token()) {

@@ -20,9 +20,6 @@ class SignInService {
   void propose_resume(TimePoint now, const Requester& requester, const SignInCommand& command,
                       const ResumeRequest& request);
 
-  /// Answers the request, and returns true, if the operator has set a higher minimum.
-  bool refuse_outdated_version(const Requester& requester, std::uint64_t application_version);
-
   /// Returns false if the request is malformed.
   bool handle_password_request(TimePoint now, const Requester& requester,
                                const ExchangeId& exchange, std::uint64_t device_id,
@@ -42,6 +39,11 @@ class SignInService {
     const PendingSignIn* sign_in;
     crypto::CertificateClaims claims;
   };
+
+  bool accepts_version(std::uint64_t application_version) const;
+  Failure make_version_refusal() const;
+  void refuse_outdated_resume(TimePoint now, const Requester& requester,
+                              const SignInCommand& resume);
 
   /// `other_command` precedes a password sign-in in the log, and follows a resume.
   void propose_sign_in(TimePoint now, const Requester& requester, SignInCommand command,

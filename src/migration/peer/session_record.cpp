@@ -35,4 +35,13 @@ std::optional<Bytes> convert_session_record(ByteView record, Random& random) {
   return converted;
 }
 
+Bytes add_session_record_header(Bytes record) {
+  constexpr std::size_t header_size = sizeof(std::uint64_t) + sizeof(std::uint8_t);
+  if (!record.empty() && record.front() == converted_version) {
+    ++record.front();
+    record.insert(record.begin() + 1, header_size, 0);
+  }
+  return record;
+}
+
 }  // namespace cedarline::migration

@@ -11,4 +11,8 @@ namespace cedarline::migration {
 /// nothing for any other record.
 std::optional<Bytes> convert_session_record(ByteView record, Random& random);
 
+/// Returns a record of format 5 in format 6, without a network id or revocations. Returns any other
+/// record unchanged.
+Bytes add_session_record_header(Bytes record);
+
 }  // namespace cedarline::migration

@@ -6,11 +6,12 @@
 #include "link/link_table.hpp"
 #include "migration/peer/session_record.hpp"
 #include "peer/session/errors.hpp"
+#include "protocol/directory/revocation_proof.hpp"
 
 namespace cedarline::peer {
 namespace {
 
-constexpr std::uint8_t record_version = 5;
+constexpr std::uint8_t record_version = 6;
 constexpr std::uint8_t installation_version = 1;
 constexpr Duration repeat_interval = 5s;
 
@@ -29,8 +30,14 @@ DeviceStore::DeviceStore(overlay::Context& context)
     return;
   }
   const auto converted = migration::convert_session_record(*bytes, context.random);
-  wire::Reader reader(converted ? *converted : *bytes);
+  const Bytes current = migration::add_session_record_header(converted.value_or(*bytes));
+  wire::Reader reader(current);
   const auto version = reader.read<std::uint8_t>();
+  network_id_ = reader.read<std::uint64_t>();
+  revocations_.resize(reader.read<std::uint8_t>());
+  for (PendingRevocation& revocation : revocations_) {
+    revocation = reader.read<PendingRevocation>();
+  }
   stored_protocol_ = reader.read<Protocol>();
   record_.user_name = as_string_view(reader.read_bytes(reader.read<std::uint8_t>()));
   record_.device = reader.read<directory::Credential>();
@@ -50,12 +57,34 @@ DeviceStore::DeviceStore(overlay::Context& context)
                     "not a valid record of version {}; delete it and sign in again",
                     bytes->size(), bytes->front(), record_version));
   }
+  check_network(bytes->front() != record_version);
   context.links.get_protocol_selector().set_preferred_protocol(stored_protocol_);
+  if (record_.user_name.empty() && !revocations_.empty()) {
+    erasure_ = Erasure::durable;
+  }
   if (record_.is_provisional()) {
     enrollment_ = std::make_unique<DeviceRecord>(std::exchange(record_, {}));
   } else if (converted && !record_.user_name.empty()) {
     // Every snapshot of this record gives the same seed.
     record_.installation_id = load_installation_id(hash_integers(record_.device.id));
+  }
+}
+
+// Another network's directory would refuse the record for good, and confirm its revocations.
+void DeviceStore::check_network(bool is_converted) const {
+  const overlay::NetworkConfig& network = context_.config.network;
+  const bool has_login = !record_.user_name.empty() && !record_.is_provisional();
+  if ((!has_login && revocations_.empty()) ||
+      record_.key_id == directory::get_key_prefix(network.directory_key)) {
+    return;
+  }
+  // An earlier format has no network id. But a network without a serial has had only one key.
+  if (network_id_ != 0 ? network_id_ != network.password_salt
+                       : is_converted && record_.key_id != 0 && network.serial == 0) {
+    throw InputError(
+        "the state directory holds a session of another network than that of the network file; "
+        "use that network's current file or another state directory, or delete the file `session` "
+        "if that network no longer exists");
   }
 }
 
@@ -96,15 +125,45 @@ std::string DeviceStore::take_provisional_user() {
   return enrollment_ ? std::exchange(enrollment_, nullptr)->user_name : std::string();
 }
 
-wire::Writer DeviceStore::encode_record() {
+PendingRevocation DeviceStore::create_revocation() const {
+  return {
+      .user = crypto::derive_user_id(record_.user_name),
+      .device_id = record_.device.id,
+      .device_key = context_.suite.derive_exchange_keys(record_.key_seed).public_key,
+      .token_nonce = record_.token_nonce,
+      .next_token_nonce = record_.next_token_nonce,
+      .secret_proof = directory::derive_revocation_proof(context_.suite, record_.device.secret)};
+}
+
+// A login of the same user has replaced the previous one at the directory.
+bool DeviceStore::is_switching_user() const {
+  return enrollment_ && !record_.user_name.empty() && enrollment_->user_name != record_.user_name;
+}
+
+Bytes DeviceStore::encode_record() {
   stored_protocol_ = context_.links.get_preferred_protocol();
-  wire::Writer writer;
   // An empty record needs no free space.
-  if (erasure_ != Erasure::none && !enrollment_) {
-    return writer;
+  if (erasure_ != Erasure::none && !enrollment_ && revocations_.empty()) {
+    return {};
   }
   const DeviceRecord& record = enrollment_ ? *enrollment_ : record_;
-  writer.write(record_version, stored_protocol_, static_cast<std::uint8_t>(record.user_name.size()))
+  if (const overlay::NetworkConfig& network = context_.config.network;
+      record.key_id == directory::get_key_prefix(network.directory_key)) {
+    network_id_ = network.password_salt;
+  }
+  std::vector<PendingRevocation> revocations = revocations_;
+  if (is_switching_user()) {
+    revocations.push_back(create_revocation());
+  }
+  Bytes bytes = to_bytes(
+      wire::Writer()
+          .write(record_version, network_id_, static_cast<std::uint8_t>(revocations.size()))
+          .get_view());
+  for (const PendingRevocation& revocation : revocations) {
+    std::ranges::copy(wire::Writer().write(revocation).get_view(), std::back_inserter(bytes));
+  }
+  wire::Writer writer;
+  writer.write(stored_protocol_, static_cast<std::uint8_t>(record.user_name.size()))
       .write_bytes(as_byte_view(record.user_name))
       .write(record.device, record.resume_counter, record.token_nonce, record.next_token_nonce)
       .write(replica_choice_, record.key_seed, record.key_id, record.epoch, record.login_generation,
@@ -115,11 +174,12 @@ wire::Writer DeviceStore::encode_record() {
     writer.write(stored->seed, static_cast<std::uint8_t>(stored->needs_replacement),
                  stored->chosen_presence, stored->presence_epoch, stored->supernode_count);
   }
-  return writer;
+  std::ranges::copy(writer.get_view(), std::back_inserter(bytes));
+  return bytes;
 }
 
 void DeviceStore::queue_record() {
-  context_.state_store.queue_record(overlay::StateKey::session, encode_record().get_view());
+  context_.state_store.queue_record(overlay::StateKey::session, encode_record());
 }
 
 void DeviceStore::queue_record(const DeviceRecord& record) {
@@ -135,16 +195,26 @@ void DeviceStore::commit_record(TimePoint now, const DeviceRecord& record, TimeP
                              default_retry_after));
     return;
   }
-  context_.state_store.commit_record(now, overlay::StateKey::session, encode_record().get_view(),
-                                     deadline, callback);
+  context_.state_store.commit_record(now, overlay::StateKey::session, encode_record(), deadline,
+                                     callback);
 }
 
 void DeviceStore::write_until_durable(TimePoint now, TimePoint deadline,
-                                      const CommitCallback& callback) {
+                                      const CommitCallback& callback, bool may_free_space) {
   repeat_time_ = no_deadline;
   context_.state_store.commit_record(
-      now, overlay::StateKey::session, encode_record().get_view(), deadline,
-      [this, callback, is_erasure = is_erasure_pending()](TimePoint now, const Result<>& result) {
+      now, overlay::StateKey::session, encode_record(), deadline,
+      [=, this, is_erasure = is_erasure_pending()](TimePoint now, const Result<>& result) {
+        if (!result && may_free_space && now < deadline && is_erasure_pending() && !enrollment_ &&
+            !revocations_.empty()) {
+          // A full disk can still erase the credentials, which may make room for the revocation.
+          context_.state_store.commit_record(now, overlay::StateKey::session, {}, deadline,
+                                             [=, this](TimePoint now, const Result<>& /*result*/) {
+                                               write_until_durable(now, deadline, callback,
+                                                                   /*may_free_space=*/false);
+                                             });
+          return;
+        }
         if (!result) {
           repeat_time_ = now + repeat_interval;
         } else if (is_erasure && is_erasure_pending()) {
@@ -170,11 +240,32 @@ void DeviceStore::erase_record(TimePoint now, TimePoint deadline, const CommitCa
   commit_until_durable(now, {}, deadline, callback);
 }
 
+void DeviceStore::revoke_record(TimePoint now, const UnstoredChoice& choice, TimePoint deadline,
+                                const CommitCallback& callback) {
+  if (!record_.user_name.empty()) {
+    revocations_.emplace_back(create_revocation()).choice = choice;
+  }
+  erase_record(now, deadline, callback);
+}
+
+void DeviceStore::set_unstored_choice(const UnstoredChoice& choice) {
+  revocations_.back().choice = choice;
+  queue_record();
+}
+
+void DeviceStore::erase_revocation(TimePoint now, std::uint64_t device_id,
+                                   const CommitCallback& callback) {
+  std::erase_if(revocations_, [&](const PendingRevocation& revocation) {
+    return revocation.device_id == device_id;
+  });
+  write_until_durable(now, now + command_timeout, callback);
+}
+
 void DeviceStore::commit_provisional_record(TimePoint now, const std::string& user_name,
                                             TimePoint deadline, const CommitCallback& callback) {
   enrollment_ = std::make_unique<DeviceRecord>(DeviceRecord{.user_name = user_name});
-  context_.state_store.commit_record(now, overlay::StateKey::session, encode_record().get_view(),
-                                     deadline, callback);
+  context_.state_store.commit_record(now, overlay::StateKey::session, encode_record(), deadline,
+                                     callback);
 }
 
 void DeviceStore::commit_enrollment(TimePoint now, const DeviceRecord& record, TimePoint deadline,
@@ -184,6 +275,9 @@ void DeviceStore::commit_enrollment(TimePoint now, const DeviceRecord& record, T
 }
 
 void DeviceStore::confirm_enrollment() {
+  if (is_switching_user()) {
+    revocations_.push_back(create_revocation());
+  }
   record_ = *std::exchange(enrollment_, nullptr);
   erasure_ = Erasure::none;
 }

@@ -3,8 +3,10 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "overlay/component.hpp"
+#include "peer/session/pending_revocation.hpp"
 #include "peer/session/replica_choice.hpp"
 #include "protocol/directory/plaintext.hpp"
 
@@ -63,15 +65,20 @@ struct DeviceRecord {
     return tag > crypto::LoginTag::resume && tag < crypto::make_resume_tag(login_generation);
   }
   std::uint64_t derive_resume_token(const crypto::Suite& suite, std::uint64_t nonce) const;
+  std::uint64_t derive_resume_token(const crypto::Suite& suite) const {
+    return derive_resume_token(suite, token_nonce);
+  }
 };
 
-/// Keeps the DeviceRecord, the ReplicaChoice and the preferred protocol under StateKey::session.
-/// A change takes effect in memory at once, and the disk follows.
+/// Keeps the DeviceRecord, the pending revocations, the ReplicaChoice and the preferred protocol
+/// under StateKey::session, so the write that replaces a login also stores its revocation. A change
+/// takes effect in memory at once, and the disk follows.
 class DeviceStore {
  public:
   using CommitCallback = overlay::StateStore::CommitCallback;
 
-  /// Loads them. Throws InputError if the stored record has an unknown format.
+  /// Loads them. Throws InputError if the stored record has an unknown format, or is of another
+  /// network.
   explicit DeviceStore(overlay::Context& context);
 
   const DeviceRecord& get_record() const { return record_; }
@@ -88,12 +95,23 @@ class DeviceStore {
   void commit_until_durable(TimePoint now, const DeviceRecord& record, TimePoint deadline,
                             const CommitCallback& callback);
   void erase_record(TimePoint now, TimePoint deadline, const CommitCallback& callback);
-  /// Returns whether the disk may still hold a record that has been erased.
+  /// Like erase_record, but the record's revocation takes its place. If the disk is full, the
+  /// record is erased all the same, and `callback` gets the error.
+  void revoke_record(TimePoint now, const UnstoredChoice& choice, TimePoint deadline,
+                     const CommitCallback& callback);
+  /// The oldest is first.
+  const std::vector<PendingRevocation>& get_revocations() const { return revocations_; }
+  /// Sets that of the latest revocation, which must exist.
+  void set_unstored_choice(const UnstoredChoice& choice);
+  /// For one that the directory has confirmed.
+  void erase_revocation(TimePoint now, std::uint64_t device_id, const CommitCallback& callback);
+  /// Returns whether the disk may still hold a record that has been erased, or lack its revocation.
   bool is_erasure_pending() const { return erasure_ == Erasure::pending; }
 
   /// An enrollment stores a password sign-in in two writes. The first is a provisional record,
   /// which has no secret: it shows that the disk works, and keeps a start from resuming the
-  /// previous user. get_record returns the previous record until the confirmation.
+  /// previous user. get_record returns the previous record until the confirmation. Both writes hold
+  /// the revocation of another user's previous record.
   void commit_provisional_record(TimePoint now, const std::string& user_name, TimePoint deadline,
                                  const CommitCallback& callback);
   /// The second write. confirm_enrollment must follow, whatever its result.
@@ -120,15 +138,22 @@ class DeviceStore {
 
   /// Returns false if it is malformed.
   bool read_certificate(wire::Reader& reader);
+  void check_network(bool is_converted) const;
+  PendingRevocation create_revocation() const;
+  bool is_switching_user() const;
   /// Returns what the disk should hold.
-  wire::Writer encode_record();
+  Bytes encode_record();
   void queue_record();
-  void write_until_durable(TimePoint now, TimePoint deadline, const CommitCallback& callback);
+  void write_until_durable(TimePoint now, TimePoint deadline, const CommitCallback& callback,
+                           bool may_free_space = true);
 
   overlay::Context& context_;
   DeviceRecord record_;
   /// What the disk holds in place of `record_`.
   std::unique_ptr<DeviceRecord> enrollment_;
+  std::vector<PendingRevocation> revocations_;
+  /// NetworkConfig::password_salt, which no key rotation changes; 0 if it is not known.
+  std::uint64_t network_id_ = 0;
   TimePoint repeat_time_ = no_deadline;
   Erasure erasure_ = Erasure::none;
   Protocol stored_protocol_;

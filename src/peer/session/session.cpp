@@ -1,5 +1,7 @@
 #include "peer/session/session.hpp"
 
+#include <fmt/core.h>
+
 #include "link/link_table.hpp"
 #include "peer/session/errors.hpp"
 #include "peer/session/replica_survey.hpp"
@@ -15,24 +17,27 @@ constexpr double survey_repeat_probability = 1.0 / 32;
 constexpr Duration survey_delay_min = 2s;
 constexpr Duration survey_delay_max = 20s;
 
-/// A sign-out has succeeded if the record is erased, or if the directory has revoked it.
+/// A sign-out has succeeded if its revocation is stored, or if the directory has confirmed that.
 struct SignOut {
   void try_reply() {
-    if (!erasure || !is_revoked || std::exchange(is_answered, true)) {
+    if (!storage || !has_attempt_ended || std::exchange(is_answered, true)) {
       return;
     }
     Reply reply;
-    if (!*erasure && !*is_revoked) {
-      reply.error = erasure->error();
-      reply.error->message += "; repeat sign_out, or the next start may resume the session";
+    if (!*storage && !device_store.get_revocations().empty()) {
+      reply.error = storage->error();
+      reply.error->message +=
+          "; repeat sign_out, or the next start or a copy of the state directory may resume the "
+          "session";
     }
     observer.handle_reply(id, reply);
   }
 
   overlay::Observer& observer;
+  const DeviceStore& device_store;
   CommandId id{};
-  std::optional<Result<>> erasure;
-  std::optional<bool> is_revoked;
+  std::optional<Result<>> storage;
+  bool has_attempt_ended = false;
   bool is_answered = false;
 };
 
@@ -80,6 +85,12 @@ Result<> Session::start_command(TimePoint now, CommandId id, const Command& comm
       get_account_commands().get_profile(now, id);
       return {};
     case CommandKind::sign_in:
+      if (device_store_.get_revocations().size() >= pending_revocations_max) {
+        return make_error(
+            ErrorCode::limit_exceeded,
+            fmt::format("the directory has yet to confirm {} sign-outs of this device",
+                        pending_revocations_max));
+      }
       return check_credential(command).map([&] {
         const bool is_restored = active_ && !is_session_reported();
         may_restore_session_ =
@@ -102,34 +113,60 @@ Result<> Session::start_command(TimePoint now, CommandId id, const Command& comm
 }
 
 void Session::sign_out(TimePoint now, CommandId id) {
-  const auto state = std::make_shared<SignOut>(SignOut{context_.observer, id});
+  const auto state = std::make_shared<SignOut>(SignOut{context_.observer, device_store_, id});
   // Only a pause of the process makes it wait that long, and the erasure still needs its grace.
   const TimePoint deadline =
       context_.command_queue_delay >= reply_deadline ? now : context_.get_command_deadline(now);
   sign_in_.cancel_sign_in(now);
-  const auto handle_revocation = [state](bool is_revoked) {
-    state->is_revoked = state->is_revoked.value_or(false) || is_revoked;
+  device_store_.revoke_record(now, announce_sign_out(now), deadline + overlay::storage_grace,
+                              [state](TimePoint /*now*/, const Result<>& result) {
+                                state->storage = result;
+                                state->try_reply();
+                              });
+  end_session(now, Change::signed_out);
+  await_revocations(now, deadline, [state](TimePoint /*now*/) {
+    state->has_attempt_ended = true;
     state->try_reply();
-  };
-  device_store_.erase_record(now, deadline + overlay::storage_grace,
-                             [state](TimePoint /*now*/, const Result<>& result) {
-                               state->erasure = result;
-                               state->try_reply();
-                             });
-  revoke_session(
-      now, [=](TimePoint /*now*/, const auto& result) { handle_revocation(result.has_value()); });
-  timers_.schedule_callback(deadline, [=](TimePoint /*now*/) { handle_revocation(false); });
+  });
 }
 
-// The request has its whole timeout even if the command has spent its own waiting for others.
-void Session::revoke_session(TimePoint now, DirectoryResponseCallback callback) {
-  if (active_) {
-    context_.broadcast.handle_change(now, Change::session_ending);
+void Session::await_revocations(TimePoint now, TimePoint deadline,
+                                RevocationSender::Callback callback) {
+  if (device_store_.get_revocations().empty()) {
+    callback(now);
+    return;
   }
+  const auto call_once =
+      [pending = std::make_shared<RevocationSender::Callback>(std::move(callback))](TimePoint now) {
+        if (const auto first_call = std::exchange(*pending, nullptr)) {
+          first_call(now);
+        }
+      };
+  send_revocations(now, call_once);
+  timers_.schedule_callback(deadline, call_once);
+}
+
+UnstoredChoice Session::announce_sign_out(TimePoint now) {
+  if (!active_) {
+    return {};
+  }
+  context_.broadcast.handle_change(now, Change::session_ending);
   directory::proto::SessionRequest request;
   request.mutable_sign_out();
-  send_request(now, std::move(request), now + command_timeout, std::move(callback));
-  end_session(now, Change::signed_out);
+  send_request(now, std::move(request), now + command_timeout,
+               [](TimePoint /*now*/, const auto& /*result*/) {});
+  return {active_->get_id().epoch, active_->invisibility_version, active_->presence_sequence,
+          to_underlying(active_->unstored_presence)};
+}
+
+void Session::send_revocations(TimePoint now, RevocationSender::Callback callback) {
+  if (device_store_.get_revocations().empty()) {
+    return;
+  }
+  if (!revocation_sender_) {
+    revocation_sender_ = std::make_unique<RevocationSender>(context_, client_, device_store_);
+  }
+  revocation_sender_->start_attempt(now, std::move(callback));
 }
 
 void Session::end_session(TimePoint now, Change change) {
@@ -186,15 +223,18 @@ void Session::handle_superseded(TimePoint now, crypto::LoginTag login_tag) {
     end_session(now, Change::superseded);
     return;
   }
-  // It may be this device's own replacement. The answer to the resume tells.
+  // It may be this device's own replacement, or the resume of a copy. The answer to the resume
+  // tells.
   if (const auto& stored = device_store_.get_record().certificate;
       active_ && crypto::is_resume(login_tag) &&
-      (sign_in_.is_resuming() || (stored && stored->needs_replacement))) {
+      (sign_in_.is_resuming() || (stored && stored->needs_replacement) ||
+       login_tag == active_->resume_tag)) {
     handle_second_process(now);
     return;
   }
-  // No newer login exists. The refusal of the resume says so.
-  if (device_store_.get_record().is_login_lost(login_tag)) {
+  // No other device has a newer login. The refusal of the resume says so.
+  if (device_store_.get_record().is_login_lost(login_tag) ||
+      sign_in_.is_abandoned_login(login_tag)) {
     resume_lost_session(now);
     return;
   }
@@ -251,7 +291,8 @@ void Session::start_granted_session(TimePoint now, const directory::SignInGrant&
     }
     replace_session(now);
   } else if (active_) {
-    revoke_session(now, [](TimePoint /*now*/, const auto& /*result*/) {});
+    device_store_.set_unstored_choice(announce_sign_out(now));
+    end_session(now, Change::signed_out);
   }
   active_ = std::make_unique<ActiveSession>(
       ActiveSession{{grant.session, grant.key_id, device_store_.get_record().token_nonce},
@@ -285,6 +326,8 @@ void Session::handle_grant(TimePoint now, const directory::SignInGrant& grant,
     start_granted_session(now, grant, lists);
   }
   if (active_) {
+    active_->resume_tag =
+        grant.device ? crypto::make_resume_tag(record.login_generation) : grant.login_tag;
     active_->info.supernodes = std::vector<Address>();
     active_->info.lists.reset();
   }
@@ -292,6 +335,7 @@ void Session::handle_grant(TimePoint now, const directory::SignInGrant& grant,
     handle_session_seen(now, newer_session->session);
   }
   queue_.send_next_request(now);
+  send_revocations(now);
   if (device_store_.get_replica_choice().rtt_ms == 0 ||
       context_.random.draw_bernoulli(survey_repeat_probability)) {
     timers_.schedule_callback(
@@ -342,6 +386,10 @@ void Session::handle_change(TimePoint now, Change change) {
   }
   if (change == Change::started || change == Change::network_changed) {
     plan_renewal(now);
+  }
+  if (change == Change::started || change == Change::route_changed ||
+      change == Change::shutdown_requested) {
+    send_revocations(now);
   }
   // The next start must not find a provisional record.
   if (change == Change::shutdown_requested && device_store_.is_enrolling()) {
@@ -447,6 +495,9 @@ void Session::handle_timeout(TimePoint now) {
   if (renewal_) {
     renewal_->handle_timeout(now);
   }
+  if (revocation_sender_) {
+    revocation_sender_->handle_timeout(now);
+  }
   queue_.handle_timeout(now);
   timers_.handle_timeout(now);
   if (device_store_.get_repeat_time() <= now) {
@@ -456,7 +507,7 @@ void Session::handle_timeout(TimePoint now) {
 
 bool Session::is_ready_to_exit() const {
   const auto& stored = device_store_.get_record().certificate;
-  if (is_replacement_due() ||
+  if (is_replacement_due() || (revocation_sender_ && revocation_sender_->is_first_attempt_open()) ||
       (stored && stored->needs_replacement && sign_in_.is_resume_attempt_open())) {
     return false;
   }
@@ -470,7 +521,8 @@ TimePoint Session::poll_timeout() const {
   }
   return std::min({client_.poll_timeout(), sign_in_.poll_timeout(), queue_.poll_timeout(),
                    timers_.poll_timeout(), device_store_.get_repeat_time(),
-                   renewal_ ? renewal_->poll_timeout() : no_deadline});
+                   renewal_ ? renewal_->poll_timeout() : no_deadline,
+                   revocation_sender_ ? revocation_sender_->poll_timeout() : no_deadline});
 }
 
 }  // namespace cedarline::peer

@@ -8,6 +8,7 @@
 #include "peer/session/account_commands.hpp"
 #include "peer/session/display_name_reader.hpp"
 #include "peer/session/key_renewal.hpp"
+#include "peer/session/revocation_sender.hpp"
 #include "peer/session/sign_in.hpp"
 
 namespace cedarline::peer {
@@ -20,7 +21,7 @@ class Session final : public overlay::Component,
                       private SessionChannel,
                       private SignIn::Owner {
  public:
-  /// Throws InputError if the stored session record has an unknown format.
+  /// Throws InputError if the stored session record has an unknown format or network.
   Session(overlay::Context& context, DirectoryClient::SupernodeSampler sample_supernodes);
 
   /// Takes create_account, sign_in, sign_out, change_password, update_profile and get_profile.
@@ -110,7 +111,9 @@ class Session final : public overlay::Component,
     return sign_in_.is_stalled(get_user_name()) && (active_ || may_restore_session_);
   }
   TimePoint get_grant_deadline() const { return sign_in_.get_grant_deadline(); }
-  bool is_resume_attempt_open() const { return sign_in_.is_resume_attempt_open(); }
+  /// Calls `callback` once: when no revocation is pending, after a failed attempt, or at
+  /// `deadline`.
+  void await_revocations(TimePoint now, TimePoint deadline, RevocationSender::Callback callback);
 
   void handle_change(TimePoint now, overlay::Change change) override;
   void handle_session_seen(TimePoint now, const overlay::SeenSession& session) override;
@@ -122,7 +125,7 @@ class Session final : public overlay::Component,
   void handle_timeout(TimePoint now) override;
   TimePoint poll_timeout() const override;
   /// Waits for one attempt to store `invisible`, or the user's next device would be visible, and
-  /// for one attempt of a replacement, or the certificate of a copy would stay valid.
+  /// for one attempt of a replacement or a revocation, or a copy would stay valid.
   bool is_ready_to_exit() const override;
 
   const overlay::SessionInfo* get_session() const override {
@@ -174,6 +177,8 @@ class Session final : public overlay::Component,
     overlay::SessionInfo info;
     /// At the grant.
     std::uint32_t supernode_count = 0;
+    /// From the grant on: the tag with which a copy of this state directory resumes.
+    crypto::LoginTag resume_tag{};
     std::uint32_t write_sequence = 0;
     std::uint32_t hint_sequence = 0;
     std::uint32_t presence_sequence = 0;
@@ -199,18 +204,17 @@ class Session final : public overlay::Component,
     crypto::Ticket ended_ticket;
   };
 
-  enum class RequestKind : std::uint8_t { read, write, sign_out };
+  enum class RequestKind : std::uint8_t { read, write };
 
   AccountCommands& get_account_commands();
   void send_unstored_presence(TimePoint now);
-  /// For a sign-out that carries `invisible`. It ends with an answer, or when `user_name` has
-  /// signed in on this device again, which stores the choice too.
-  void repeat_sign_out(TimePoint now, DirectoryRequest request, const std::string& user_name);
   Result<> start_command(TimePoint now, CommandId id, const Command& command);
-  /// Replies when the record is erased and the directory has been told.
+  /// Replies when the revocation is stored and the directory has had one attempt to confirm it.
   void sign_out(TimePoint now, CommandId id);
-  /// Ends the active session here at once. `callback` gets the directory's answer.
-  void revoke_session(TimePoint now, DirectoryResponseCallback callback);
+  /// The active session's own request takes no sign-in slot, so it precedes the stored revocation.
+  UnstoredChoice announce_sign_out(TimePoint now);
+  /// See RevocationSender::start_attempt. It does nothing if none is pending.
+  void send_revocations(TimePoint now, RevocationSender::Callback callback = {});
   /// For a record that the directory refuses, so that a failure does no harm.
   void discard_record(TimePoint now);
   /// For a session that the directory does not know, as after a restore.
@@ -281,6 +285,8 @@ class Session final : public overlay::Component,
   std::unique_ptr<ActiveSession> active_;
   /// Null while the secrets are of the current key generation.
   std::unique_ptr<KeyRenewal> renewal_;
+  /// Null until its first use.
+  std::unique_ptr<RevocationSender> revocation_sender_;
   std::optional<UserId> call_party_;
   /// The highest session of this user that the resume in progress has yet to explain.
   std::unique_ptr<NewerSession> newer_session_;

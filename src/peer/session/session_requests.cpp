@@ -21,8 +21,6 @@ constexpr Duration location_hint_timeout = 1800ms;
 /// Choices that follow each other faster share one request.
 constexpr Duration presence_store_interval = 250ms;
 constexpr Backoff presence_store_backoff{.initial = 1s, .maximum = 30s};
-/// Short, because the user may sign in elsewhere next, and few clients ever repeat a sign-out.
-constexpr Duration sign_out_repeat_delay_max = 2s;
 
 /// Returns a callback that passes on an error, or the response as `convert(now, response)` gives
 /// it.
@@ -163,19 +161,7 @@ void Session::send_request(TimePoint now, proto::SessionRequest request, TimePoi
   options.tunnels = std::move(paths.tunnels);
   options.plaintext = wire::serialize_message(request);
   options.encode_plaintext = create_report_encoder(now, request);
-  RequestKind kind = is_write ? RequestKind::write : RequestKind::read;
-  if (request.has_sign_out()) {
-    kind = RequestKind::sign_out;
-  }
-  if (request.has_sign_out() && active_->unstored_presence == Presence::invisible) {
-    callback = [this, options, user_name = active_->info.user_name, callback = std::move(callback)](
-                   TimePoint time, const Result<proto::Response>& result) {
-      if (!result && result.error().code == ErrorCode::unavailable) {
-        repeat_sign_out(time, options, user_name);
-      }
-      callback(time, result);
-    };
-  }
+  const RequestKind kind = is_write ? RequestKind::write : RequestKind::read;
   client_.send_request(
       now, std::move(options),
       [this, session_id = active_->get_id(), was_restored = !has_grant(), kind,
@@ -190,25 +176,6 @@ void Session::send_request(TimePoint now, proto::SessionRequest request, TimePoi
           active_->unconfirmed_hint_count = 0;
         }
         callback(now, result);
-      });
-}
-
-void Session::repeat_sign_out(TimePoint now, DirectoryRequest request,
-                              const std::string& user_name) {
-  request.deadline =
-      now + context_.random.draw_duration({}, sign_out_repeat_delay_max) + command_timeout;
-  timers_.schedule_callback(
-      request.deadline - command_timeout, [this, request, user_name](TimePoint time) {
-        if (get_user_name() == user_name) {
-          return;
-        }
-        client_.send_request(
-            time, request,
-            [this, request, user_name](TimePoint answer_time, const DirectoryAnswer& answer) {
-              if (answer.failure && answer.failure->code == ErrorCode::unavailable) {
-                repeat_sign_out(answer_time, request, user_name);
-              }
-            });
       });
 }
 

@@ -43,6 +43,8 @@ constexpr int uncertain_challenge_count_max = 8;
 constexpr Duration unvalidated_grant_age_max = 3s;
 /// A read of the lists that had less time does not show a silent directory, and has no back-off.
 constexpr Duration list_silence_min = 1500ms;
+/// The notice of an abandoned login would have to be later than this many further ones.
+constexpr std::size_t abandoned_logins_max = 64;
 
 bool is_final(ErrorCode code) {
   return code == ErrorCode::wrong_password || code == ErrorCode::unknown_user ||
@@ -170,7 +172,9 @@ void SignIn::handle_nearest_replica(TimePoint now, std::uint8_t replica_index) {
 }
 
 DeviceRecord SignIn::create_device_record() const {
+  const crypto::Key nonce = context_.suite.derive_key(progress_->key_seed, "token nonce", {});
   return {.user_name = progress_->user_name,
+          .token_nonce = wire::Reader(nonce).read<std::uint64_t>() | 1,
           .key_seed = context_.suite.derive_key(progress_->key_seed, "device key", {}),
           .installation_id = progress_->installation_id};
 }
@@ -230,6 +234,14 @@ void SignIn::fail_resume(TimePoint now, const directory::Failure& failure) {
 
 void SignIn::cancel_sign_in(TimePoint now) {
   finish_final_grant(now);
+  if (progress_ && progress_->login_tag &&
+      progress_->user_name == device_store_.get_record().user_name) {
+    std::vector<crypto::LoginTag>& tags = abandoned_login_tags_.get_mutable();
+    if (tags.size() == abandoned_logins_max) {
+      tags.erase(tags.begin());
+    }
+    tags.push_back(*progress_->login_tag);
+  }
   end_progress(now);
   device_store_.abandon_enrollment(now);
 }
@@ -377,7 +389,9 @@ void SignIn::send_resume(TimePoint now) {
       .keys = {context_.keys.exchange.public_key, context_.keys.signing.public_key},
       .device_key = progress_->certified_keys.public_key,
       .installation_id = record.installation_id};
-  request.application_version = to_underlying(context_.config.application_version);
+  // A running session continues below the minimum version, and must still revoke its certificate.
+  request.application_version = to_underlying(
+      has_been_granted_ ? ApplicationVersion::infrastructure : context_.config.application_version);
   std::ranges::transform(progress_->proposed_supernodes, request.proposed_supernodes.begin(),
                          &Address::to_integer);
   auto encode_plaintext = [this, request](TimePoint /*now*/) mutable {
@@ -396,7 +410,7 @@ void SignIn::send_password_step(TimePoint now) {
   } else if (!progress_->challenge) {
     *request.mutable_get_challenge() = progress_->challenge_request;
     request.mutable_get_challenge()->set_resume_token(
-        create_device_record().derive_resume_token(context_.suite, 0));
+        create_device_record().derive_resume_token(context_.suite));
     auto encode_plaintext = [request,
                              command_time = progress_->command_time](TimePoint now) mutable {
       request.mutable_get_challenge()->set_command_age_ms(
@@ -413,7 +427,7 @@ void SignIn::send_password_step(TimePoint now) {
     const directory::SessionPublicKeys keys{context_.keys.exchange.public_key,
                                             context_.keys.signing.public_key};
     request.mutable_sign_in()->set_resume_token(
-        create_device_record().derive_resume_token(context_.suite, 0));
+        create_device_record().derive_resume_token(context_.suite));
     request.mutable_sign_in()->set_public_keys(&keys, sizeof(keys));
     progress_->certified_keys = select_certified_keys();
     *request.mutable_sign_in()->mutable_device_key() =
@@ -568,8 +582,10 @@ std::optional<ErrorCode> SignIn::accept_grant(TimePoint now, const DirectoryAnsw
   if (!parsed) {
     return ErrorCode::unavailable;
   }
-  const Grant grant{*parsed, now - answer.round_trip,
-                    progress_->challenge ? progress_->challenge->generation() + 1 : 0};
+  const auto& challenge = progress_->challenge;
+  const Grant grant{
+      *parsed, now - answer.round_trip,
+      challenge ? std::max(challenge->generation(), challenge->epoch_floor()) + 1 : 0};
   if (grant.device && has_lists_ && !progress_->has_list_timeout && !has_lists_(grant)) {
     read_lists(now, grant);
   } else if (grant.device) {
@@ -660,6 +676,7 @@ void SignIn::finish_sign_in(TimePoint now, const Grant& grant) {
   const std::optional<CommandId> command = progress_->command;
   grant_deadline_ = progress_->timer + overlay::storage_grace;
   progress_.reset();
+  has_been_granted_ = true;
   owner_.handle_grant(now, grant, grant.lists);
   if (now - grant.request_time > unvalidated_grant_age_max) {
     context_.broadcast.handle_notice_holders_lost(now, /*is_hint_update_pending=*/false);

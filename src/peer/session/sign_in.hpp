@@ -96,6 +96,11 @@ class SignIn {
     return progress_ && progress_->user_name == user_name && progress_->login_tag == login_tag;
   }
 
+  /// Returns whether `login_tag` is that of a sign-in of the stored user that this process gave up.
+  bool is_abandoned_login(crypto::LoginTag login_tag) const {
+    return std::ranges::count(*abandoned_login_tags_, login_tag) > 0;
+  }
+
   /// Both require is_resuming. The first is for a renewed device secret.
   void repeat_resume(TimePoint now);
   void fail_resume(TimePoint now, const directory::Failure& failure);
@@ -238,6 +243,10 @@ class SignIn {
   /// Shared only so that a callback can detect a cancellation.
   std::shared_ptr<Progress> progress_;
   Lazy<std::vector<SentDate>> sent_dates_;
+  /// The latest is last.
+  Lazy<std::vector<crypto::LoginTag>> abandoned_login_tags_;
+  /// In this process.
+  bool has_been_granted_ = false;
 };
 
 }  // namespace cedarline::peer

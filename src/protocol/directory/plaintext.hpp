@@ -54,8 +54,8 @@ struct ResumeRequest {
 };
 
 /// The directory's record of who may resume covers the token, and thereby the device's public key.
-/// `nonce` is 0 until the device changes the password. The result is even and not 0, unlike a token
-/// of release 0.1, which was the nonce itself.
+/// `nonce` is secret, or 0 for a login of version 0.3 until its password change. The result is even
+/// and not 0, unlike a token of release 0.1, which was the nonce itself.
 std::uint64_t derive_resume_token(const crypto::Suite& suite, UserId user,
                                   const crypto::PublicKey& device_key, std::uint64_t nonce);
 

@@ -1,0 +1,1 @@
+cedarline_add_test(revocation_test cedarline_admin cedarline_directory_core cedarline_peer)

@@ -1,0 +1,76 @@
+// `superseded` reports another device's login or an operator's command, and nothing else.
+#include "protocol/directory/envelope.hpp"
+#include "protocol/directory/plaintext.hpp"
+#include "protocol/directory/token.hpp"
+#include "revocation_world.hpp"
+
+namespace cedarline::test {
+namespace {
+
+using enum CommandKind;
+
+class SessionEndCauseTest : public RevocationWorld {
+ protected:
+  SessionEndCauseTest() {
+    add_supernode();
+    device_ = &add_user("ann");
+    network.run_for(30s);
+  }
+
+  void expect_start_to_report_superseded() {
+    device_->start_process();
+    network.run_for(reply_deadline);
+    EXPECT_EQ(get_last_refusal(*device_), ErrorCode::superseded);
+    EXPECT_EQ(device_->count_events(EventKind::superseded), 1);
+  }
+
+  void expect_resumed_copy_to_cause_stale_state() {
+    ASSERT_TRUE(wait_until_signed_in(start_copy(device_->records)));
+    network.run_for(reply_deadline);
+    EXPECT_FALSE(device_->get_status().is_signed_in);
+    EXPECT_EQ(get_last_refusal(*device_), ErrorCode::stale_state);
+    EXPECT_EQ(device_->count_events(EventKind::superseded), 0);
+  }
+
+  WholePeer* device_ = nullptr;
+};
+
+TEST_F(SessionEndCauseTest, OwnCancelledSignInIsNoTakeover) {
+  // The challenge arrives, but neither the grant nor the notice.
+  network.filter = [this](const Packet& packet) {
+    return packet.destination.address != device_->host.address ||
+           (cluster.is_replica(packet.source) &&
+            packet.datagram.size() <=
+                directory::reply_overhead + directory::challenge_reply_size_max);
+  };
+  ASSERT_EQ(get_outcome(device_->run_command(make_sign_in("ann"))), ErrorCode::unavailable);
+  device_->submit_command(make_sign_in("bob", "wrong"));
+  network.filter = nullptr;
+  network.run_for(30s);
+  EXPECT_FALSE(device_->get_status().is_signed_in);
+  EXPECT_EQ(get_last_refusal(*device_), ErrorCode::not_signed_in);
+  EXPECT_EQ(device_->count_events(EventKind::superseded), 0);
+}
+
+TEST_F(SessionEndCauseTest, ResumedCopyIsNoTakeover) { expect_resumed_copy_to_cause_stale_state(); }
+
+TEST_F(SessionEndCauseTest, ResumedCopyIsNoTakeoverAfterAPasswordChangeAndARestart) {
+  ASSERT_EQ(get_outcome(device_->run_command(make_password_change(password, "new"))), ok);
+  network.run_for(reply_deadline);
+  restart_peer(*device_);
+  network.run_for(30s);
+  expect_resumed_copy_to_cause_stale_state();
+}
+
+TEST_F(SessionEndCauseTest, ResumeOfAnotherDevicesLoginIsATakeover) {
+  cut_off_peer(*device_);
+  WholePeer& other_device = add_user("ann");
+  restart_peer(other_device);
+  ASSERT_TRUE(wait_until_signed_in(other_device));
+  network.filter = nullptr;
+  EXPECT_EQ(get_outcome(device_->run_command({get_profile})), ErrorCode::superseded);
+  EXPECT_EQ(device_->count_events(EventKind::superseded), 1);
+}
+
+}  // namespace
+}  // namespace cedarline::test
