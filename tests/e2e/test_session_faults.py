@@ -142,7 +142,7 @@ def test_cloned_state_directory_leaves_one_live_session(network: Network) -> Non
     assert not bob.list_events("ringing")
     assert not bob.try_command("call", user="ann")["ok"]
     assert not bob.try_command("add_contact", user="ann")["ok"]
-    bob.wait_for_event("superseded")
+    bob.wait_for_event("sign_in_refused", error="stale_state")
     clone.run_command("add_contact", user="ann")
 
 

@@ -31,7 +31,10 @@ def test_replaced_session_ends_although_the_new_device_dies_at_its_grant(
     # To the directory, the resume of a copy is a restart. The original may tell ann first.
     reasons = {"superseded", "remote_restarted"} if is_clone else {"superseded"}
     assert ann.wait_for_event("call_ended", TAKEOVER_DEADLINE, call_id=call_id)["reason"] in reasons
-    bob.wait_for_event("superseded", TAKEOVER_DEADLINE)
+    if is_clone:
+        bob.wait_for_event("sign_in_refused", TAKEOVER_DEADLINE, error="stale_state")
+    else:
+        bob.wait_for_event("superseded", TAKEOVER_DEADLINE)
     assert not bob.try_command("set_presence", presence="away")["ok"]
 
 

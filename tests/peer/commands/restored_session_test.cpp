@@ -190,7 +190,8 @@ TEST_F(RestoredSessionTest, CopyNeedsTheDirectoryAndGetsANewLoginEpoch) {
   ASSERT_TRUE(wait_until_signed_in(copy, 40s));
   EXPECT_EQ(get_login_epoch(copy.get_status().epoch), 2);
   network.run_for(reply_deadline);
-  EXPECT_EQ(ann->count_events(EventKind::superseded), 1);
+  EXPECT_THAT(list_final_refusals(*ann), testing::ElementsAre(ErrorCode::stale_state));
+  EXPECT_FALSE(ann->get_status().is_signed_in);
   restart_peer(copy);
   ASSERT_TRUE(wait_until_signed_in(copy));
   EXPECT_EQ(get_login_epoch(copy.get_status().epoch), 2);

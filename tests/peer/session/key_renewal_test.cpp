@@ -137,8 +137,8 @@ TEST_F(KeyRenewalTest, RetiredKeyFileAndARecordedResumeDoNotRenewADevice) {
   request.set_user_name("ann");
   proto::Renewal& renewal = *request.mutable_renew();
   renewal.set_device_id(record.device.id);
-  renewal.add_token_nonces(0);
-  renewal.add_token_nonces(record.derive_resume_token(cluster.suite, 0));
+  renewal.add_token_nonces(record.token_nonce);
+  renewal.add_token_nonces(record.derive_resume_token(cluster.suite));
   *renewal.mutable_legacy_secret() = as_string_view(old_authority_.derive_legacy_device_secret(
       {crypto::derive_user_id("ann"), record.device.id}));
   EXPECT_EQ(try_request(request), ErrorCode::superseded);

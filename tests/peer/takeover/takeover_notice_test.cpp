@@ -125,6 +125,13 @@ class TakeoverNoticeTest : public testing::Test, public DirectoryWorld {
     return network.run_until([&] { return peer.has_event(kind); }, timeout);
   }
 
+  bool wait_for_stale_state(const PeerDevice& peer) {
+    return wait_for_event(peer, EventKind::sign_in_refused) &&
+           std::ranges::find(peer.events, EventKind::sign_in_refused, &Event::kind)->error.code ==
+               ErrorCode::stale_state &&
+           !peer.get_status().is_signed_in;
+  }
+
   std::deque<PeerDevice> peers;
   PeerDevice* old_device = nullptr;
   PeerDevice* party = nullptr;
@@ -432,7 +439,7 @@ TEST_F(TakeoverNoticeTest, ResumeIsAnnouncedAlthoughItsReplicaDiesAtTheGrant) {
   resume_cloned_state();
   cluster.kill_replica(0);
   network.filter = nullptr;
-  EXPECT_TRUE(wait_for_event(*old_device, EventKind::superseded));
+  EXPECT_TRUE(wait_for_stale_state(*old_device));
 }
 
 TEST_F(TakeoverNoticeTest, ResumeIsAnnouncedThroughTheIndex) {
@@ -441,7 +448,7 @@ TEST_F(TakeoverNoticeTest, ResumeIsAnnouncedThroughTheIndex) {
     return !notice || notice->lookup_mask != 0;
   };
   resume_cloned_state();
-  EXPECT_TRUE(wait_for_event(*old_device, EventKind::superseded));
+  EXPECT_TRUE(wait_for_stale_state(*old_device));
 }
 
 TEST_F(TakeoverNoticeTest, PartyTellsDeviceThatNoSupernodeReaches) {
@@ -567,7 +574,7 @@ TEST_F(TakeoverNoticeTest, ResumeIsAnnouncedAlthoughTheSupernodeOfItsLookupIsSil
     return packet.destination.address != silent_supernode;
   };
   resume_cloned_state();
-  EXPECT_TRUE(wait_for_event(*old_device, EventKind::superseded));
+  EXPECT_TRUE(wait_for_stale_state(*old_device));
 }
 
 TEST_F(TakeoverNoticeTest, PartyValidatesItsCallAfterItsSupernodesRestart) {
