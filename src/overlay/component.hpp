@@ -68,6 +68,13 @@ struct NoticeRoute {
 
 /// A dial that has not connected both of its ends, as one of them saw it.
 struct MissedDial {
+  enum class State : std::uint8_t {
+    final,
+    /// The dial is in progress. Its report is stored, and is sent only after a restart.
+    open,
+    withdrawn,  ///< It only removes the open report.
+  };
+
   UserId other_user{};
   bool is_incoming = false;
   /// The callee has answered or declined, which the caller may not know. This voids its report.
@@ -76,6 +83,7 @@ struct MissedDial {
   std::uint64_t dial_id = 0;
   MissedCallReason reason{};
   TimePoint time;
+  State state = State::final;
 
   bool operator==(const MissedDial&) const = default;
 };

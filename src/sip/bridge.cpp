@@ -39,6 +39,21 @@ int to_sip_status(CallEndReason reason) {
   }
 }
 
+/// Returns the argument of `reject` for a failed INVITE. Only Presence::online, for the statuses of
+/// a user's refusal (RFC 3261, 21.6.2; RFC 8197), leaves no missed call.
+Presence to_rejection_cause(int status, bool has_rung) {
+  switch (status) {
+    case 603:
+    case 607:
+      return Presence::online;
+    case 486:
+    case 600:
+      return Presence::busy;
+    default:
+      return has_rung ? Presence::away : Presence::offline;
+  }
+}
+
 /// The caller chooses `name`, which must not end the quoted string or the header.
 std::string quote_display_name(std::string name) {
   std::erase_if(name, [](char character) {
@@ -178,7 +193,8 @@ void Bridge::end_call(int status, const std::string& reason) {
     return;
   }
   dialog_.end_call(status, reason);
-  if (stage_ != Stage::awaiting_session) {
+  // A hang_up would count as the user's refusal of a ring.
+  if (stage_ != Stage::awaiting_session && stage_ != Stage::ringing_user_agent) {
     context_.session.submit_command({.kind = CommandKind::hang_up, .call_id = call_id_});
   }
   release_line(reason);
@@ -214,9 +230,8 @@ void Bridge::handle_answer_reply(const Reply& reply) {
 void Bridge::handle_end(int status) {
   const std::string cause = status == 0 ? "BYE" : fmt::format("SIP status {}", status);
   if (stage_ == Stage::ringing_user_agent) {
-    const bool is_busy = status == 486 || status == 600;
     context_.session.submit_command({.kind = CommandKind::reject,
-                                     .presence = is_busy ? Presence::busy : Presence::online,
+                                     .presence = to_rejection_cause(status, dialog_.has_rung()),
                                      .call_id = call_id_});
     release_line(cause);
   } else {

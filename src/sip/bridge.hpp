@@ -32,7 +32,8 @@ class Bridge final : public std::enable_shared_from_this<Bridge>, private Dialog
   void handle_event(const Event& event);
   /// Call it often, and after each change of the session's state.
   void handle_tick(TimePoint now);
-  /// Ends both sides. An unanswered call from SIP is refused with `status`.
+  /// Ends both sides. An unanswered call from SIP is refused with `status`. The Cedarline side of
+  /// an unanswered call to SIP is left to the end of the session, which must follow.
   void end_call(int status, const std::string& reason);
 
   /// Whether it occupies its line.

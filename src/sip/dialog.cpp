@@ -294,6 +294,7 @@ void Dialog::send_request(sip_method_t method, const sip_t* challenge) {
 
 void Dialog::handle_response(const sip_t* response) {
   const int status = nta_outgoing_status(sent_request_.get());
+  has_rung_ |= status > 100 && status < 300;
   if (status < 200) {
     return;
   }

@@ -55,6 +55,8 @@ class Dialog {
   void handle_tick(TimePoint now);
 
   bool is_closed() const { return state_ == State::closed; }
+  /// Returns whether the other end has reported a ring, or has answered.
+  bool has_rung() const { return has_rung_; }
   /// Returns false while the other end may regard the call as established.
   bool is_end_confirmed() const { return !is_confirmed_ || has_remote_ended_; }
 
@@ -106,6 +108,7 @@ class Dialog {
   bool is_confirmed_ = false;
   /// The other end has sent BYE, has accepted one, or has denied the dialog.
   bool has_remote_ended_ = false;
+  bool has_rung_ = false;
   bool expects_answer_in_ack_ = false;
   bool has_sent_credentials_ = false;
   bool should_hold_ = false;

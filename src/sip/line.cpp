@@ -113,10 +113,11 @@ void Line::handle_tick(TimePoint now) {
     bridge->handle_tick(now);
   }
   std::erase_if(bridges_, [](const auto& bridge) { return bridge->is_closed(); });
-  if (user_agent_.trunk_address || registration_ || has_call()) {
+  if (has_call()) {
     idle_deadline_ = now + session_linger_time;
   }
-  session_.set_active(now < idle_deadline_ && !is_shutting_down_);
+  session_.set_active((user_agent_.trunk_address || registration_ || now < idle_deadline_) &&
+                      !is_shutting_down_);
 }
 
 void Line::shut_down() {
@@ -145,8 +146,10 @@ void Line::handle_ring(const Event& ring) {
                              ? open_bridge(trunk_address ? *trunk_address : registration_->source)
                              : nullptr;
   if (bridge == nullptr) {
+    // A pooled line declines every call. A phone without a registration misses it.
+    const Presence absence = trunk_address ? Presence::online : Presence::offline;
     session_.submit_command({.kind = CommandKind::reject,
-                             .presence = has_target ? Presence::busy : Presence::online,
+                             .presence = has_target ? Presence::busy : absence,
                              .call_id = ring.call_id});
   } else if (trunk_address) {
     bridge->call_user_agent(ring,

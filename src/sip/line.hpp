@@ -57,7 +57,7 @@ class Line {
   /// It is answered once the account can be called, or is refused, or after sign_in_timeout.
   ServerTransaction pending_register_;
   TimePoint register_deadline_;
-  /// The session outlasts a call or registration until then, so that a redial needs no resume.
+  /// The session outlasts a call until then, so that a redial needs no resume.
   TimePoint idle_deadline_;
   bool is_shutting_down_ = false;
   Session session_;

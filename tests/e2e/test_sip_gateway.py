@@ -179,6 +179,39 @@ def test_outcomes_of_a_call_to_sip(network: Network) -> None:
     assert gateway.process.wait(30) == 0
 
 
+def test_every_call_that_the_phones_user_has_not_declined_is_missed(network: Network) -> None:
+    gateway = Gateway(network, format_phone("ann"))
+    bob = start_callee(network, "bob")
+    phone = register_phone(network, "ann")
+    for statuses, reason in (([180, 603], "rejected"), ([180, 480], "no_answer"),
+                             ([100, 503], "no_answer")):
+        call_id = bob.run_command("call", user="ann")["call_id"]
+        invite = phone.wait_for_message("INVITE")
+        for status in statuses:
+            phone.respond(invite, status)
+        bob.wait_for_event("call_ended", call_id=call_id, reason=reason)
+
+    call_id = bob.run_command("call", user="ann")["call_id"]
+    phone.respond(phone.wait_for_message("INVITE"), 180)
+    gateway.stop_process()
+    bob.wait_for_event("call_ended", call_id=call_id, reason="remote_hung_up")
+    gateway.start_process()
+    assert phone.register().status == 200
+    assert phone.register(Expires="0").status == 200
+    # It rings if it precedes the end of the session.
+    if call_id := (reply := bob.try_command("call", user="ann"))["ok"] and reply["call_id"]:
+        assert bob.wait_for_event("call_ended", call_id=call_id)["reason"] != "rejected"
+
+    laptop = network.start_peer("laptop")
+    laptop.sign_in("ann")
+
+    def list_reasons() -> list[str]:
+        return [call["reason"] for call in laptop.run_command("list_missed_calls")["missed_calls"]]
+
+    wait_until(lambda: len(list_reasons()) >= 4)
+    assert len(list_reasons()) == 4 and "offline" in list_reasons()
+
+
 @pytest.mark.parametrize("header", ["Contact", "Record-Route"])
 def test_forked_answer_is_ended_through_the_phone(network: Network, header: str) -> None:
     Gateway(network, format_phone("ann"))

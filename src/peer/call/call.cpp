@@ -169,6 +169,13 @@ void Call::end_call(TimePoint now, EndCause cause) {
   finish_call(now, cause, to_end_reason(cause));
 }
 
+// A caller takes HUNG_UP during the ring for the user's decision, and then reports no missed call.
+void Call::end_at_shutdown(TimePoint now) {
+  const bool is_missed = is_incoming() && stage_ == Stage::ringing;
+  finish_call(now, is_missed ? call::EndState::SIGNED_OUT : call::EndState::HUNG_UP,
+              CallEndReason::hung_up);
+}
+
 void Call::handle_remote_end(TimePoint now, EndCause cause) {
   const bool is_hang_up = cause == call::EndState::HUNG_UP || cause == call::EndState::SIGNED_OUT;
   finish_call(now, cause, is_hang_up ? CallEndReason::remote_hung_up : to_end_reason(cause));
@@ -207,14 +214,16 @@ void Call::finish_call(TimePoint now, EndCause cause, CallEndReason reason) {
 }
 
 void Call::report_dial(TimePoint now, const crypto::PublicKey& dial_key,
-                       std::optional<MissedCallReason> reason) const {
+                       std::optional<MissedCallReason> reason,
+                       overlay::MissedDial::State state) const {
   // A call that a change of the session has ended may be another user's.
   const overlay::SessionInfo* session = context.directory.get_session();
-  if (session != nullptr && session->ticket.claims.epoch == local_epoch) {
+  if (state == overlay::MissedDial::State::withdrawn ||
+      (session != nullptr && session->ticket.claims.epoch == local_epoch)) {
     context.peer.broadcast.handle_missed_dial(
         now,
         {remote_session.user, is_incoming(), !reason, wire::Reader(dial_key).read<std::uint64_t>(),
-         reason.value_or(MissedCallReason{}), creation_time});
+         reason.value_or(MissedCallReason{}), creation_time, state});
   }
 }
 

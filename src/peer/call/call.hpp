@@ -47,6 +47,7 @@ class Call {
   /// Does nothing unless the call is ringing.
   void connect_call(TimePoint now);
   void end_call(TimePoint now, EndCause cause);
+  void end_at_shutdown(TimePoint now);
 
   CallId get_id() const { return id_; }
   virtual bool has_id(CallId id) const { return id == id_; }
@@ -87,7 +88,8 @@ class Call {
                                bool is_connected) = 0;
   /// `dial_key` is the ephemeral key of the invite. No `reason` means that the call was not missed.
   void report_dial(TimePoint now, const crypto::PublicKey& dial_key,
-                   std::optional<MissedCallReason> reason) const;
+                   std::optional<MissedCallReason> reason,
+                   overlay::MissedDial::State state = overlay::MissedDial::State::final) const;
 
   /// If the call has ended, the connection only tells the other end so.
   void open_connection(TimePoint now, const Handshake& handshake);

@@ -151,13 +151,12 @@ void CallManager::control_call(TimePoint now, CommandId id, const Command& comma
     return;
   }
   context_.peer.observer.handle_reply(id, {});
-  const EndCause rejection =
-      command.presence == Presence::busy ? call::EndState::BUSY : call::EndState::REJECTED;
-  const EndCause cause = command.kind == CommandKind::reject ? rejection : call::EndState::HUNG_UP;
-  if (active->is_incoming()) {
-    static_cast<IncomingCall*>(active)->end_ring(now, cause);
+  if (command.kind == CommandKind::reject) {
+    static_cast<IncomingCall*>(active)->reject_call(now, command.presence);
+  } else if (active->is_incoming()) {
+    static_cast<IncomingCall*>(active)->end_ring(now, call::EndState::HUNG_UP);
   } else {
-    active->end_call(now, cause);
+    active->end_call(now, call::EndState::HUNG_UP);
   }
 }
 
@@ -355,7 +354,7 @@ void CallManager::handle_change(TimePoint now, overlay::Change change) {
     context_.update_time = now;
     // A call that still waits for its sign-in belongs to no session.
     if (change == shutdown_requested) {
-      call->end_call(now, call::EndState::HUNG_UP);
+      call->end_at_shutdown(now);
     } else if (ends_session && call->has_session()) {
       call->end_call(now, is_replaced ? call::EndState::SUPERSEDED : call::EndState::SIGNED_OUT);
     }

@@ -12,6 +12,9 @@ constexpr Duration ring_notice_margin = 60ms;
 /// pause of both machines. The caller must be heard within 1 s.
 constexpr Duration fresh_permit_timeout = 700ms;
 
+/// By then the caller's audio has normally confirmed the answer, which so needs no report.
+constexpr Duration answer_report_delay = 1s;
+
 /// Leaves the error of the estimated dial time as a margin to the 3 s that users allow.
 constexpr Duration distant_ring_delay_max = 2850ms;
 /// The ring precedes the first direct audio by at most this: the quickest answer of a person and
@@ -143,6 +146,15 @@ void IncomingCall::end_ring(TimePoint now, EndCause cause) {
   end_call(now, cause);
 }
 
+void IncomingCall::reject_call(TimePoint now, Presence presence) {
+  is_user_offline_ = presence == Presence::offline;
+  if (is_user_offline_ || presence == Presence::away) {
+    end_ring(now, call::EndState::NO_ANSWER);
+  } else {
+    end_ring(now, presence == Presence::busy ? call::EndState::BUSY : call::EndState::REJECTED);
+  }
+}
+
 std::optional<RingOutcome> IncomingCall::get_ring_outcome() const {
   return ring_end_cause_
              ? std::optional(RingOutcome{remote_session.user, caller_key_, *ring_end_cause_})
@@ -163,6 +175,7 @@ void IncomingCall::update_stage(Schedule& schedule) {
     end_call(now, call::EndState::CONNECTION_LOST);
   }
   if (get_stage() >= Stage::connected) {
+    report_unconfirmed_answer(schedule);
     return;
   }
   if (const auto refusal = permits_.get_refusal(); refusal == call::EndState::SIGNED_OUT) {
@@ -194,6 +207,16 @@ void IncomingCall::update_stage(Schedule& schedule) {
   }
 }
 
+// The end of the call would be too late for a process that is killed before it.
+void IncomingCall::report_unconfirmed_answer(Schedule& schedule) {
+  if (get_stage() == Stage::connected && !has_reported_answer_ &&
+      connection->get_remote_phase() != call::EndState::ANSWERED &&
+      schedule.is_due(answer_time_ + answer_report_delay)) {
+    has_reported_answer_ = true;
+    report_dial(schedule.now, caller_key_, std::nullopt);
+  }
+}
+
 // Of two users who dial each other, the one with the lower id remains the caller. The other's dial
 // counts as the answer.
 void IncomingCall::update_setup(Schedule& schedule) {
@@ -220,6 +243,7 @@ void IncomingCall::update_setup(Schedule& schedule) {
              remote_session.user < context.directory.get_session()->ticket.claims.user) {
     merged_dial_id_ = dial->get_id();
     dial->merge_into(now, get_id());
+    answer_time_ = now;
     announce_ring(now);
     connect_call(now);
   }
@@ -280,13 +304,17 @@ void IncomingCall::handle_setup_failure(TimePoint now, EndCause cause) {
 // call.
 void IncomingCall::handle_ring_end(TimePoint now, EndCause cause, CallEndReason reason,
                                    bool is_connected) {
+  if (has_reported_answer_) {
+    return;
+  }
   if (is_connected || ring_end_cause_ == call::EndState::HUNG_UP ||
       cause == call::EndState::REJECTED) {
     report_dial(now, caller_key_, std::nullopt);
   } else if (cause == call::EndState::BUSY) {
     report_dial(now, caller_key_, MissedCallReason::busy);
   } else if (reason != CallEndReason::rejected) {
-    report_dial(now, caller_key_, MissedCallReason::no_answer);
+    report_dial(now, caller_key_,
+                is_user_offline_ ? MissedCallReason::offline : MissedCallReason::no_answer);
   }
 }
 

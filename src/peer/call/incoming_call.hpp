@@ -32,6 +32,8 @@ class IncomingCall final : public Call {
 
   /// Ends a call that has rung, by a decision of this end that its caller may miss.
   void end_ring(TimePoint now, EndCause cause);
+  /// A `presence` of busy, away or offline says that the user has not decided, and why.
+  void reject_call(TimePoint now, Presence presence);
   /// Returns nothing unless end_ring has ended the call.
   std::optional<RingOutcome> get_ring_outcome() const;
   /// Ends a new call without a ring, and tells its caller how the earlier ring of its dial ended.
@@ -57,6 +59,7 @@ class IncomingCall final : public Call {
                        bool is_connected) override;
   bool has_open_answer() const override { return answer_command_.has_value(); }
   bool is_answer_confirmed(Schedule& schedule) const;
+  void report_unconfirmed_answer(Schedule& schedule);
   void update_setup(Schedule& schedule);
   bool is_of_current_session() const;
   bool is_fresh(TimePoint now) const;
@@ -75,6 +78,9 @@ class IncomingCall final : public Call {
   bool is_new_;
   /// This user has dialled the caller during the setup.
   bool has_crossed_dial_ = false;
+  /// The ring has not reached the user.
+  bool is_user_offline_ = false;
+  bool has_reported_answer_ = false;
   std::optional<EndCause> ring_end_cause_;
   /// Waits for its confirmation.
   std::optional<CommandId> answer_command_;

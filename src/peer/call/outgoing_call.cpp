@@ -53,10 +53,28 @@ void OutgoingCall::update_stage(Schedule& schedule) {
     end_call(schedule.now, call::EndState::CONNECTION_LOST);
   } else if (session != nullptr) {
     send_invites(schedule, *session);
+    store_open_report(schedule);
   } else if (context.directory.is_signing_in()) {
     schedule.add_deadline(schedule.now + sign_in_poll_interval);
   } else {
     end_call(schedule.now, call::EndState::SIGNED_OUT);
+  }
+}
+
+// From this age on, even a cancelled dial is a missed call. So it is one if this process is killed.
+void OutgoingCall::store_open_report(Schedule& schedule) {
+  if (get_stage() == Stage::setup && !has_open_report_ &&
+      schedule.is_due(creation_time + call_setup_duration_max)) {
+    has_open_report_ = true;
+    report_dial(schedule.now, ephemeral_keys_.public_key, MissedCallReason::offline,
+                overlay::MissedDial::State::open);
+  }
+}
+
+void OutgoingCall::withdraw_open_report(TimePoint now) {
+  if (std::exchange(has_open_report_, false)) {
+    report_dial(now, ephemeral_keys_.public_key, std::nullopt,
+                overlay::MissedDial::State::withdrawn);
   }
 }
 
@@ -167,6 +185,7 @@ void OutgoingCall::apply_remote_phase(TimePoint now) {
   const CallPhase phase = connection->get_remote_phase();
   if (get_stage() == Stage::setup && phase >= call::EndState::RINGING) {
     start_ringing(now);
+    withdraw_open_report(now);
     context.peer.observer.handle_reply(command_id_, {.call_id = get_id()});
     report_outcome(now, CallOutcome::rang);
   }
@@ -201,6 +220,7 @@ void OutgoingCall::handle_setup_failure(TimePoint now, EndCause cause) {
           *outcome == CallOutcome::busy ? MissedCallReason::busy : MissedCallReason::offline);
     }
   }
+  withdraw_open_report(now);
   if (merged_id_) {
     context.peer.observer.handle_reply(command_id_, {.call_id = *merged_id_});
   } else {
@@ -209,7 +229,7 @@ void OutgoingCall::handle_setup_failure(TimePoint now, EndCause cause) {
   }
 }
 
-// Only the callee knows whether its hang-up was the user's decision or a shutdown.
+// Only the reaction of the callee's user, as REJECTED or HUNG_UP, makes a ring no missed call.
 void OutgoingCall::handle_ring_end(TimePoint now, EndCause cause, CallEndReason reason,
                                    bool /*is_connected*/) {
   if (cause == call::EndState::BUSY) {

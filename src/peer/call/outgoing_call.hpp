@@ -29,6 +29,8 @@ class OutgoingCall final : public Call {
                        bool is_connected) override;
 
   void send_invites(Schedule& schedule, const overlay::SessionInfo& session);
+  void store_open_report(Schedule& schedule);
+  void withdraw_open_report(TimePoint now);
   void handle_invite_reply(TimePoint now, ByteView payload);
   Error describe_failure(EndCause cause) const;
   /// For a dial that has timed out.
@@ -47,6 +49,7 @@ class OutgoingCall final : public Call {
   /// The reply that the connection was opened from.
   Bytes reply_;
   std::uint32_t reply_serial_ = 0;
+  bool has_open_report_ = false;
   TimePoint ring_overdue_time_ = never;
   std::optional<TimePoint> locate_start_time_;
   std::optional<CallId> merged_id_;

@@ -10,6 +10,7 @@ namespace cedarline::peer {
 namespace {
 
 namespace proto = directory::proto;
+using State = overlay::MissedDial::State;
 
 constexpr std::uint32_t format_version = 1;
 
@@ -68,8 +69,16 @@ void MissedCallReporter::store_queue() {
 }
 
 void MissedCallReporter::add_dial(TimePoint now, const overlay::MissedDial& dial) {
+  const bool was_open =
+      std::erase_if(queue_, [&](const Report& report) {
+        return report.dial.state == State::open && report.dial.dial_id == dial.dial_id;
+      }) > 0;
   const overlay::SessionInfo* session = session_.get_session();
-  if (session == nullptr || dial.other_user == session->ticket.claims.user) {
+  if (dial.state == State::withdrawn || session == nullptr ||
+      dial.other_user == session->ticket.claims.user) {
+    if (was_open) {
+      store_queue();
+    }
     return;
   }
   queue_.push_back({session->ticket.claims.user, dial});
@@ -81,7 +90,7 @@ void MissedCallReporter::add_dial(TimePoint now, const overlay::MissedDial& dial
   context_.state_store.commit_record(now, overlay::StateKey::missed_calls, encode_queue(),
                                      now + command_timeout,
                                      [this](TimePoint, const Result<>&) { --open_write_count_; });
-  if (failure_count_ == 0 || send_time_ == no_deadline) {
+  if (dial.state == State::final && (failure_count_ == 0 || send_time_ == no_deadline)) {
     send_time_ = now;
     // At once, so that it precedes a list_missed_calls or a sign_out that follows the call.
     handle_timeout(now);
@@ -129,6 +138,7 @@ void MissedCallReporter::handle_timeout(TimePoint now) {
   std::vector<Report> reports;
   for (const Report& queued : queue_) {
     if (session == nullptr || queued.reporter != session->ticket.claims.user ||
+        queued.dial.state == State::open ||
         std::ssize(reports) == directory::reports_per_request_max) {
       continue;
     }

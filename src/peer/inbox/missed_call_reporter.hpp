@@ -16,7 +16,7 @@ class MissedCallReporter : public DeletionChecker::Owner {
       : context_(context), session_(session) {}
 
   void load_queue(TimePoint now);
-  /// Ignores `dial` without a session.
+  /// Replaces the open report of `dial`. Adds none without a session.
   void add_dial(TimePoint now, const overlay::MissedDial& dial);
   /// Erases those of the dials up to `time`.
   void erase_reports(UserId reporter, TimePoint time = no_deadline);

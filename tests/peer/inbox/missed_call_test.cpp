@@ -174,8 +174,55 @@ TEST_F(MissedCallTest, RetransmittedReportKeepsTheDialTime) {
       dial_time, 1);
 }
 
-// docs/contacts.md#failures
-TEST_F(MissedCallTest, ExpectedFailureDialOfACallerThatIsKilledDuringItIsListed) {
+TEST_F(MissedCallTest, SlowDialThatRingsLeavesNoStoredReport) {
+  cut_off_peer(*ann);
+  const CommandId id = bob->submit_command({call, "ann"});
+  network.run_for(3100ms);
+  EXPECT_FALSE(bob->records[overlay::StateKey::missed_calls].empty());
+  network.filter = nullptr;
+  ASSERT_TRUE(network.run_until([&] { return bob->replies.contains(id); }, 2s));
+  ASSERT_EQ(get_outcome(bob->replies.at(id)), ok);
+  EXPECT_TRUE(bob->records[overlay::StateKey::missed_calls].empty());
+  run_successfully(ann, {.kind = answer, .call_id = bob->replies.at(id).call_id});
+  EXPECT_EQ(list_calls(ann), Lines{});
+}
+
+TEST_F(MissedCallTest, RingThatAShutdownEndsIsListedAlthoughThatDeviceNeverReturns) {
+  ring_ann();
+  kill_replicas();
+  ann->request_shutdown();
+  network.run_for(1s);
+  EXPECT_EQ(get_last_event(ann, EventKind::call_ended).reason, CallEndReason::hung_up);
+  EXPECT_EQ(get_last_event(bob, EventKind::call_ended).reason, CallEndReason::remote_hung_up);
+  ann->kill_process();
+  cluster.restart_replicas();
+  network.run_for(60s);
+  EXPECT_EQ(list_calls(&add_user("ann")), Lines{"bob no_answer"});
+}
+
+TEST_F(MissedCallTest, RingThatTheApplicationEndsWithoutItsUserIsListed) {
+  for (const Presence presence : {Presence::away, Presence::offline}) {
+    run_successfully(ann, {.kind = reject, .presence = presence, .call_id = ring_ann()});
+    network.run_for(2s);
+    EXPECT_EQ(get_last_event(bob, EventKind::call_ended).reason, CallEndReason::no_answer);
+  }
+  EXPECT_EQ(list_calls(ann), (Lines{"bob offline", "bob no_answer"}));
+}
+
+TEST_F(MissedCallTest, AnswerThatTheCallerMissesIsNotListedAfterACrashOfTheCallee) {
+  const CallId call_id = ring_ann();
+  cut_off_peer(*bob);
+  run_successfully(ann, {.kind = answer, .call_id = call_id});
+  network.run_for(2s);
+  ann->kill_process();
+  start_peer(ann);
+  network.run_for(30s);
+  network.filter = nullptr;
+  network.run_for(60s);
+  EXPECT_EQ(list_calls(ann), Lines{});
+}
+
+TEST_F(MissedCallTest, DialOfACallerThatIsKilledDuringItIsListed) {
   ann->kill_process();
   bob->submit_command({call, "ann"});
   network.run_for(4s);
