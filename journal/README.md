@@ -118,6 +118,7 @@ code of its time, and names commits. All testers and reviewers in it are models.
 - [client-telemetry](decisions/client-telemetry.md): Measuring calls in production, from clients' reports.
 - [sip-gateway](decisions/sip-gateway.md): The SIP gateway, on Sofia-SIP's transaction layer.
 - [sip-media-address](decisions/sip-media-address.md): Which RTP stream is a SIP call's other end.
+- [missed-call-rule](decisions/missed-call-rule.md): A dial is missed unless the callee's user has reacted.
 - [http-proxy](decisions/http-proxy.md): Clients behind an HTTP CONNECT proxy.
 - [host-networks](decisions/host-networks.md): Late links, route changes, small MTUs and NAT64.
 - [runtime](decisions/runtime.md): An epoll loop, not Asio's sockets and timers.

@@ -10,3 +10,4 @@ Adding silence only to long pauses was rejected: the phone's jitter and packet d
 **Cost.** A call from SIP is delayed by its jitter, and a silent phone costs as much CPU and bandwidth as a speaking one.
 
 **Tests.** `test_frames_continue_while_the_phone_suppresses_silence`, and three of `InboundTranscoderTest`. `test_media_is_exchanged_only_with_the_phone` had counted frames, which required the leak. It now listens for the tone of the refused packets.
+A model that had not written the change reviewed it. The new test fails if the gateway accepts late and repeated packets, and also if it accepts another host's.
