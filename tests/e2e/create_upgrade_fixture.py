@@ -4,7 +4,8 @@
 
 If the archive's name contains "-changed", it holds a network after `add-replicas`, during a key
 rotation. Create that one in a new network namespace, because its addresses are signed.
-With "-rotation", it holds a network of release 0.1 during a key rotation.
+With "-rotation", it holds a network of release 0.1 during a key rotation. With "-witnesses", it
+holds the directory of `cedarline up` with a roster, and two devices.
 
 The archive's keys protect nothing but its own test accounts.
 """
@@ -18,9 +19,10 @@ import unicodedata
 from pathlib import Path
 
 from cluster import Cluster, kill_replicas, start_replicas, wait_until_serving
-from driver import Peer, make_password, run_successfully, wait_until
+from driver import Network, Peer, connect_call, make_password, run_successfully, wait_until
 from overlay import Overlay
 from test_resize import add_replicas
+from test_rosters import SUPERNODE_COUNT, kill_nodes, wait_for_coverage
 
 IMPORTED_USERS = [f"user{index}" for index in range(40)]
 BACKED_UP_CONTACTS = {"bob", *IMPORTED_USERS[:10]}
@@ -86,16 +88,18 @@ def write_operator_results(cluster: Cluster) -> None:
     survivor.data_directory.rename(survivor.directory / "data-recovered")
     for replica in cluster.replicas:
         (replica.directory / "data-kept").rename(replica.data_directory)
+        # It holds the history of the last command, which would fence the other data.
+        shutil.rmtree(replica.directory / "run")
 
 
 def write_changed_network(root: Path) -> None:
     """Two logs started as learners, and the device holds a signed configuration."""
-    with Cluster(root, 1) as cluster:
+    with Cluster(root) as cluster:
         cluster.import_accounts(len(IMPORTED_USERS))
         start_replicas(cluster.replicas)
         overlay = Overlay(cluster)
         peer = overlay.start_user("user0")
-        add_replicas(cluster, 3)
+        add_replicas(cluster, 5)
         for contact in IMPORTED_USERS[1:10]:
             peer.run_command("add_contact", user=contact)
         overlay.publish("rotate-keys", "begin")
@@ -123,6 +127,32 @@ def write_rotation_of_0_1(root: Path) -> None:
     shutil.copy(cluster.replicas[1].directory / "keys/directory.toml", key_file)
 
 
+def write_witnesses(root: Path) -> None:
+    """Each device has every kind of record, and ann's has a report that it could not send."""
+    with Network(root, "--supernodes", SUPERNODE_COUNT) as network:
+        wait_for_coverage(network)
+        ann, bob, zoe = map(network.start_user, ("ann", "bob", "zoe"))
+        zoe.run_command("sign_out")
+        bob.run_command("update_profile", display_name="Bob")
+        ann.run_command("add_contact", user="bob")
+        bob.run_command("add_contact", user="ann")
+        bob.run_command("block_user", user="zoe")
+        bob.run_command("set_presence", presence="invisible")
+        ann.run_command("list_contacts")
+        ann.run_command("hang_up", call_id=connect_call(ann, bob))
+        for user in ("ann", "bob"):
+            wait_until((root / user / "supernode-cache").exists, 120)
+        kill_nodes(network, network.replicas)
+        assert not ann.try_command("call", user="zoe")["ok"]
+        wait_until((root / "ann/missed-calls").exists)
+        for peer in (ann, bob):
+            peer.stop_process()
+    # A witness discards the key of a state directory that comes from an archive.
+    for path in [root / "zoe", *root.glob("network/supernode-*/"), *root.glob("network/probe-*/")]:
+        if path.is_dir():
+            shutil.rmtree(path)
+
+
 def write_history(root: Path) -> None:
     (root / "scenario.toml").write_text(SCENARIO)
     run_successfully("simulate", root / "scenario.toml", "--out", root / "history", "--threads", 1)
@@ -131,20 +161,27 @@ def write_history(root: Path) -> None:
         json.dumps({key: report[key] for key in ("metrics", "samples", "promises")}))
 
 
+def write_archive(root: Path, archive: Path) -> None:
+    excluded = ["data-copy", "replica.log", "replica-?.log", "supernode-*.log", "report.*", "*.tmp",
+                "LOG", "LOG.old.*", "device-*"]
+    subprocess.run(["tar", "--create", "--sparse", "--warning=no-file-ignored",
+                    "--use-compress-program=zstd -19 --long",
+                    *(f"--exclude={pattern}" for pattern in excluded), "--numeric-owner",
+                    "--file", archive, "--directory", root, "."], check=True)
+
+
 def main() -> None:
     with tempfile.TemporaryDirectory() as root:
         if "-changed" in Path(sys.argv[1]).name:
             write_changed_network(Path(root))
         elif "-rotation" in Path(sys.argv[1]).name:
             write_rotation_of_0_1(Path(root))
+        elif "-witnesses" in Path(sys.argv[1]).name:
+            write_witnesses(Path(root))
         else:
             write_directory_and_peers(Path(root))
             write_history(Path(root))
-        excluded = ["data-copy", "run", "replica.log", "report.*", "*.tmp", "LOG", "LOG.old.*",
-                    "device-*"]
-        subprocess.run(["tar", "--create", "--sparse", "--use-compress-program=zstd -19",
-                        *(f"--exclude={pattern}" for pattern in excluded), "--numeric-owner",
-                        "--file", sys.argv[1], "--directory", root, "."], check=True)
+        write_archive(Path(root), Path(sys.argv[1]))
 
 
 if __name__ == "__main__":

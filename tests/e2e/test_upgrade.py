@@ -1,4 +1,4 @@
-"""Files of 0.1, of commit ff51f76 and of 0.2 open whole. create_upgrade_fixture.py made them."""
+"""Files of 0.1, commit ff51f76, 0.2 and 0.3 open whole. create_upgrade_fixture.py made them."""
 
 import contextlib
 import hashlib
@@ -15,11 +15,13 @@ from pathlib import Path
 
 import pytest
 
+from administration import Admin
 from cluster import CLIENT_PORT, Cluster, replace_toml_value, start_replicas
 from create_upgrade_fixture import (BACKED_UP_CONTACTS, DECOMPOSED_PASSWORD, FINAL_CONTACTS,
                                     IMPORTED_USERS, RECOVERED_CONTACTS)
-from driver import (DEFAULT_TIMEOUT, REPOSITORY, Peer, connect_call, load_report, make_epoch,
-                    run_cedarline, run_successfully, wait_until)
+from driver import (CEDARLINE, DEFAULT_TIMEOUT, REPOSITORY, Message, Peer, connect_call,
+                    load_report, make_epoch, run_cedarline, run_process_group, run_successfully,
+                    wait_until)
 from namespaces import run_in_namespaces
 from overlay import Overlay
 from test_key_files import is_reload_accepted
@@ -27,7 +29,7 @@ from test_key_files import is_reload_accepted
 FIXTURE_DIRECTORY = Path(__file__).parent / "fixtures"
 DIGEST_SIZE = 32
 CHANGELOG = REPOSITORY / "CHANGELOG.md"
-VERSIONS = ["0.1", "ff51f76", "0.2"]
+VERSIONS = ["0.1", "ff51f76", "0.2", "0.3"]
 for_each_version = pytest.mark.parametrize("old_cluster", VERSIONS, indirect=True)
 
 
@@ -39,14 +41,19 @@ def move_cached_supernodes(path: Path, subnet: str) -> None:
     path.write_bytes(record + hashlib.blake2b(record, digest_size=DIGEST_SIZE).digest())
 
 
+def extract_archive(directory: Path, name: str) -> None:
+    subprocess.run(["tar", "-xf", FIXTURE_DIRECTORY / f"{name}.tar.zst", "-C", directory],
+                   check=True)
+
+
 @contextlib.contextmanager
 def open_archive(directory: Path, name: str) -> Iterator[Cluster]:
     """Yield its stopped replicas, moved to the loopback addresses of this test process."""
-    with Cluster(directory) as cluster:
+    paths = subprocess.check_output(["tar", "-tf", FIXTURE_DIRECTORY / f"{name}.tar.zst"])
+    with Cluster(directory, paths.count(b"/replica.toml\n")) as cluster:
         shutil.rmtree(directory)
         directory.mkdir()
-        subprocess.run(["tar", "-xf", FIXTURE_DIRECTORY / f"{name}.tar.zst", "-C", directory],
-                       check=True)
+        extract_archive(directory, name)
         for path in [directory / "network.toml", *directory.glob("replica-*/*.toml")]:
             path.write_text(re.sub(r"127\.1\.\d+", cluster.subnet, path.read_text()))
         for path in directory.glob("*/supernode-cache"):
@@ -120,13 +127,15 @@ def test_recovery_of_the_old_program_outranks_the_excluded_disks(old_cluster: Cl
     check_accounts(old_cluster, RECOVERED_CONTACTS)
 
 
-@for_each_version
-def test_devices_resume_without_a_password(old_cluster: Cluster) -> None:
+# Since 0.3, bob's password change has raised his login epoch too.
+@pytest.mark.parametrize("old_cluster, bob_epoch", [(name, 3 if name == "0.3" else 2)
+                                                    for name in VERSIONS], indirect=["old_cluster"])
+def test_devices_resume_without_a_password(old_cluster: Cluster, bob_epoch: int) -> None:
     start_replicas(old_cluster.replicas)
-    for expected_epoch in (make_epoch(2, 1), make_epoch(2, 2)):
+    for process_counter in (1, 2):
         ann, bob = (start_device(old_cluster, user) for user in ("ann", "bob"))
-        for peer in (ann, bob):
-            peer.wait_for_event("signed_in", epoch=expected_epoch)
+        for peer, login_epoch in ((ann, 2), (bob, bob_epoch)):
+            peer.wait_for_event("signed_in", epoch=make_epoch(login_epoch, process_counter))
         check_account_of_ann(ann, FINAL_CONTACTS)
         assert bob.get_status()["presence"] == "invisible"
         for peer in (ann, bob):
@@ -168,6 +177,37 @@ def check_changed_network(cluster: Cluster) -> None:
     assert {contact["user"] for contact in reply["contacts"]} == set(IMPORTED_USERS[1:10])
     run_successfully("rotate-keys", "finish", "--config", cluster.replicas[0].config_file)
     assert is_reload_accepted(cluster.replicas[0])
+
+
+def check_witness_network(directory: Path) -> None:
+    extract_archive(directory, "0.3-witnesses")
+    network_file = directory / "network/network.toml"
+    admin = Admin(network_file.parent)
+
+    def get_witness_status() -> Message:
+        output = run_cedarline("status", "--json", "--network", network_file).stdout
+        return json.loads(output)["witnesses"] or {}
+
+    with contextlib.ExitStack() as stack:
+        for path in directory.glob("network/replica-*/replica.toml"):
+            stack.enter_context(run_process_group([CEDARLINE, "directory", "--config", path],
+                                                  path.with_name("replica.log"), directory))
+        # The stored roster is in force, although its members are gone.
+        wait_until(lambda: get_witness_status().get("blocked_takeover_share") == 1)
+        admin.run_command("end-lease-wait", "--accept-stale-rings")
+        ann, bob = (Peer(network_file, directory / user) for user in ("ann", "bob"))
+        for peer in (ann, bob):
+            stack.callback(peer.stop_process)
+            peer.wait_for_event("signed_in")
+        assert bob.get_status()["presence"] == "invisible"
+        assert bob.run_command("list_contacts")["blocked_users"] == ["zoe"]
+        assert ann.run_command("list_contacts")["contacts"][0]["display_name"] == "Bob"
+        # The report of this call was in ann's state directory.
+        wait_until(lambda: admin.run_command("export-account", "zoe")["missed_calls"])
+
+
+def test_rosters_and_queued_reports_open(tmp_path: Path) -> None:
+    check_in_namespace(tmp_path, "0.3-witnesses")
 
 
 def check_in_namespace(directory: Path, archive_name: str) -> None:
@@ -230,6 +270,8 @@ def test_history_is_checked_with_the_same_result(old_cluster: Cluster) -> None:
         assert report["metrics"][metric] == expected["metrics"][metric]
 
 
-if __name__ == "__main__":
+if __name__ == "__main__" and "-witnesses" in sys.argv[2]:
+    check_witness_network(Path(sys.argv[1]))
+elif __name__ == "__main__":
     with open_archive(Path(sys.argv[1]), sys.argv[2]) as opened_cluster:
         (check_changed_network if "-changed" in sys.argv[2] else check_device_files)(opened_cluster)

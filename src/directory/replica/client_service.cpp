@@ -16,6 +16,7 @@
 #include "directory/supervisor/log_follower.hpp"
 #include "directory/supervisor/store_checker.hpp"
 #include "migration/directory/loss_marker.hpp"
+#include "migration/directory/presence_key_merge.hpp"
 #include "runtime/boot_clock_id.hpp"
 #include "runtime/clock.hpp"
 #include "runtime/thread_sleep.hpp"
@@ -68,6 +69,7 @@ class ClientService final : private ReplicatedLog, private LogFollower::Sink {
     threads.push_back(start_thread(&ClientService::load_contact_table, this));
     threads.push_back(start_thread(&ClientService::sync_store_periodically, this));
     threads.push_back(start_thread(&ClientService::record_rosters_periodically, this));
+    threads.push_back(start_thread(&ClientService::merge_presence_keys_while_disputed, this));
     for (FrontEndLoop& front_end : front_ends_) {
       threads.push_back(start_thread(&FrontEndLoop::run_until_stopped, &front_end));
     }
@@ -121,6 +123,25 @@ class ClientService final : private ReplicatedLog, private LogFollower::Sink {
       } catch (const std::system_error& error) {
         log_failure("roster_record_failed", error.what());
       }
+    }
+  }
+
+  void merge_presence_keys_while_disputed(const std::stop_token& stop_token) {
+    std::optional<std::vector<Bytes>> entries;
+    Duration delay = checkpoint_interval;
+    while (runtime::sleep_unless_stopped(stop_token, delay)) {
+      if (const recovery::StoreStatus status = state_.store_status.load();
+          status.differing_replicas() == 0 || !status.is_caught_up()) {
+        continue;
+      }
+      if (!entries) {
+        entries = migration::build_presence_key_merges(store_, core_.state, stop_token);
+      }
+      for (const Bytes& entry : *entries) {
+        state_.append_entry(entry);
+      }
+      // The log may lose an entry, but a dispute with another cause must not fill it.
+      delay = std::min<Duration>(2 * delay, 24h);
     }
   }
 
@@ -238,6 +259,16 @@ class ClientService final : private ReplicatedLog, private LogFollower::Sink {
       loop_.stop();
       return;
     }
+    if (migration::is_presence_key_merge(as_byte_view(entry.data))) {
+      const auto lock = core_.state.lock_for_writing();
+      has_ended_ = migration::apply_presence_key_merge(store_, as_byte_view(entry.data));
+      store_.commit_revision(revision);
+      if (has_ended_) {
+        log_event("presence_keys_merged");
+        loop_.stop();
+      }
+      return;
+    }
     core_.apply_entry(runtime::read_boot_clock(), revision, as_byte_view(entry.data),
                       [this](std::size_t index, PendingRequests requests) {
                         front_ends_[index].post_answers(std::move(requests));
@@ -265,7 +296,7 @@ class ClientService final : private ReplicatedLog, private LogFollower::Sink {
   std::atomic<bool> is_up_to_date_ = false;
   std::atomic<std::uint64_t> apply_duration_us_ = 0;
   recovery::LagDetector lag_detector_;
-  /// The follower has delivered a loss marker, after which this service applies nothing.
+  /// The follower has changed the store without core_, after which this service applies nothing.
   bool has_ended_ = false;
   BatchRouter router_{state_};
   StoreChecker checker_{state_, store_};

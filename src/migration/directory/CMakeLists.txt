@@ -1,1 +1,1 @@
-cedarline_add_library(cedarline_directory_migration cedarline_store)
+cedarline_add_library(cedarline_directory_migration cedarline_directory_core cedarline_store)
