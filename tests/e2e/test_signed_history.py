@@ -208,6 +208,37 @@ def test_restore_of_a_majority_with_a_late_replica_is_not_undone(
     cluster.check_durability()
 
 
+def test_unsigned_restore_of_a_majority_waits_for_its_late_replica(cluster: Cluster) -> None:
+    missed, early, late = cluster.replicas
+    backup = create_backup(cluster)
+    remove_absent_replica(cluster, late)
+    kill_replicas(cluster.replicas)
+    (cluster.directory / "signing-key.toml").unlink()
+    for replica in (early, late):
+        assert "unsigned" in run_successfully(*make_restore_command(replica, backup), "--replace",
+                                              "--epoch-floor", 1 << 28)
+    missed.start_process()
+    early.start_process()
+    wait_until(lambda: missed.get_health().get("state", "").endswith(("serving", "a majority")))
+    assert "waiting for replica 2" in missed.get_health()["state"]
+    late.start_process()
+    missed.wait_for_state("missed the restore")
+
+
+def test_running_replica_learns_that_the_restore_has_reached_a_majority(cluster: Cluster) -> None:
+    missed, early, late = cluster.replicas
+    backup = create_backup(cluster)
+    remove_absent_replica(cluster, late)
+    kill_replicas(cluster.replicas)
+    run_successfully(*make_restore_command(early, backup), "--replace")
+    early.start_process()
+    early.wait_for_state("no quorum")
+    run_successfully(*make_restore_command(late, backup), "--replace")
+    missed.start_process()
+    wait_until(lambda: missed.get_health().get("state", "").startswith(("serving", "fenced")))
+    assert missed.get_health()["state"].startswith("fenced")
+
+
 def test_mistaken_restores_of_one_replica_at_a_time_fence_nothing(cluster: Cluster) -> None:
     backup = create_backup(cluster)
     for replica in cluster.replicas:

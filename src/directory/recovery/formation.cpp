@@ -58,6 +58,25 @@ std::optional<std::uint32_t> find_missed_restore(const ClusterView& view, Replic
   }));
 }
 
+/// Returns the replicas that do not offer, if they could complete a restore whose other replicas
+/// would not know that. Only their offers tell it from a mistaken restore of a minority.
+ReplicaSet find_possibly_restored_replicas(const ClusterView& view, ReplicaSet offering,
+                                           std::uint32_t replica_count) {
+  const ReplicaSet silent = make_replica_range(replica_count) & ~offering;
+  const ReplicaSet uninformed = view.select_members(
+      [](const MemberStatus& member) { return member.offer().generation().may_miss_completion(); });
+  for (const std::uint32_t index : list_indexes(offering)) {
+    const ReplicaSet restored = offering & view.select_members([&](const MemberStatus& other) {
+      return has_missed_restore(view.statuses[index]->member().offer(), other.offer());
+    });
+    if ((restored & uninformed).any() &&
+        Quorum::from_replica_count(replica_count).is_reached_by((restored | silent).count())) {
+      return silent;
+    }
+  }
+  return {};
+}
+
 // Both numbers exceed those of any generation that may have had a leader. A formation that is
 // repeated under one override stays in one history.
 void assign_numbers(FormationPlan& plan, const Offers& offers) {
@@ -353,6 +372,13 @@ tl::expected<FormationPlan, Obstacle> plan_formation(const ClusterView& view) {
           is_forced ? participants & ~offering : find_missing_replicas(view, offering);
       missing.any()) {
     return tl::unexpected(describe_missing_replicas(view, missing));
+  }
+  if (const ReplicaSet silent =
+          find_possibly_restored_replicas(view, offering, plan.configuration.replica_count());
+      silent.any() && !is_forced) {
+    Obstacle obstacle = describe_missing_replicas(view, silent);
+    obstacle.description += ", because a `restore` may have reached a majority";
+    return tl::unexpected(obstacle);
   }
   if (!participants[view.own_index]) {
     return tl::unexpected(

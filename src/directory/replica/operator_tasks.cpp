@@ -1,5 +1,7 @@
 #include "directory/replica/operator_tasks.hpp"
 
+#include <netinet/in.h>
+
 #include <future>
 
 #include <fmt/format.h>
@@ -168,26 +170,27 @@ void check_single_replica(const recovery::Generation& backup,
   }
 }
 
-/// A replica that was restored earlier, and starts without the history, takes its restore for a
-/// mistaken one. Returns whether each has it: one that runs, or is on another host, has not.
-bool inform_staged_replicas(const StagedHistory& staged, const fs::path& own_runtime_directory) {
-  std::uint32_t informed_count = 1;
+bool are_replicas_on_one_host(const ReplicaConfig& config) {
+  return std::ranges::all_of(config.peer_addresses, [](const config::NamedAddress& address) {
+    return address.ip >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET;
+  });
+}
+
+/// A replica on this host that was restored earlier would otherwise take its restore for a mistaken
+/// one. If it runs, it reads the file within a second.
+void inform_staged_replicas(const StagedHistory& staged, const fs::path& own_runtime_directory) {
   for (const fs::path& directory : staged.runtime_directories) {
     try {
       if (directory != own_runtime_directory && fs::exists(directory / "lock")) {
-        const runtime::DirectoryLock lock(directory, /*timeout=*/0s);
         write_signed_history(directory, staged.history.signed_form);
-        ++informed_count;
       }
     } catch (const std::runtime_error& error) {
       fmt::print(stderr, "cedarline: warning: {}\n", error.what());
     }
   }
-  return informed_count >= staged.staged_replica_count;
 }
 
-void describe_restore(std::uint64_t revision, const StagedHistory& staged, bool are_all_informed,
-                      std::ostream& output) {
+void describe_restore(std::uint64_t revision, const StagedHistory& staged, std::ostream& output) {
   output << fmt::format("Restored revision {}.\n", revision);
   const overlay::History& history = staged.history;
   if (history.signed_form.empty()) {
@@ -195,10 +198,7 @@ void describe_restore(std::uint64_t revision, const StagedHistory& staged, bool 
         "History {} is unsigned, so no client stops a replica with the earlier data.\n",
         history.number);
   } else if (staged.is_in_force) {
-    output << fmt::format(
-        "History {} is in force once this replica starts.{}\n", history.number,
-        are_all_informed ? ""
-                         : " Start it first: until then, the others can serve the earlier data.");
+    output << fmt::format("History {} is in force once this replica starts.\n", history.number);
   } else {
     output << fmt::format(
         "History {} is staged on {} of {} replicas. Restore the others before you start any.\n",
@@ -284,14 +284,15 @@ void restore_backup(const fs::path& config_file, const fs::path& backup_director
        .history_number = epoch_floor,
        .signed_history = staged.history.signed_form,
        .is_single_replica_confirmed = options.is_single_replica_confirmed,
+       .may_miss_completion = !staged.is_in_force && (staged.history.signed_form.empty() ||
+                                                      !are_replicas_on_one_host(config)),
        .replica_count = replica_count < config.peer_addresses.size() ? replica_count : 0});
   if (staged.is_in_force) {
     signer.record_history(staged.history);
     write_signed_history(config.runtime_directory, staged.history.signed_form);
+    inform_staged_replicas(staged, config.runtime_directory);
   }
-  describe_restore(revision, staged,
-                   staged.is_in_force && inform_staged_replicas(staged, config.runtime_directory),
-                   output);
+  describe_restore(revision, staged, output);
   describe_history_wait(has_had_rosters, options.witness_leases, output);
 }
 

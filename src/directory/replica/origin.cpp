@@ -18,6 +18,7 @@ void install_origin(const DataDirectory& data_directory, const std::filesystem::
   generation.set_network_id(options.network_id);
   generation.set_is_origin(true);
   generation.set_is_single_replica_confirmed(options.is_single_replica_confirmed);
+  generation.set_may_miss_completion(options.may_miss_completion);
   generation.set_signed_history(std::string(as_string_view(options.signed_history)));
   if (options.replica_count != 0) {
     *generation.mutable_configuration() =

@@ -18,6 +18,7 @@ struct OriginOptions {
   // As in recovery::Generation.
   Bytes signed_history;
   bool is_single_replica_confirmed = false;
+  bool may_miss_completion = false;
   std::optional<recovery::Configuration> source_configuration;
   /// If it is 0, the first generation has a replica for each peer address.
   std::uint32_t replica_count = 0;

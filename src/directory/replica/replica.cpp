@@ -154,7 +154,9 @@ class Replica {
     log_failure("clean_up_failed", error.what());
   }
 
+  /// The `restore` of another replica may write the file too.
   void store_signed_history() {
+    service_.history_fence->add_history(read_signed_history(runtime_directory_.get_path()));
     Bytes signed_form = service_.history_fence->get_signed_history().signed_form;
     if (!signed_form.empty() && signed_form != stored_history_) {
       write_signed_history(runtime_directory_.get_path(), signed_form);

@@ -785,14 +785,27 @@ TEST_F(HistoryOfThreeTest, ResumedVoterDoesNotUndoTheRestoreOfAMajority) {
   }
 }
 
-// Replicas 0 and 1 see exactly what they see in OneRestoredDiskCountsAsEmpty.
-TEST_F(HistoryOfThreeTest, ExpectedFailureRestoreOfAStoppedNonparticipantCounts) {
+// Unlike in OneRestoredDiskCountsAsEmpty, no later `restore` could have told replica 1.
+TEST_F(HistoryOfThreeTest, RestoreOfAStoppedNonparticipantCounts) {
   const StoreState backup = run_service({0, 1, 2});
   remove_absent_replica(2);
   tier.kill_replica(0);
   commands.restore_backup(1, backup);
   commands.restore_backup(2, backup);
-  expect_wait({0, 1}, "");
+  get_disk(1).generation->set_may_miss_completion(true);
+  expect_wait({0, 1}, "waiting for replica 2, because a `restore`");
+  expect_wait({0, 2}, "missed the restore");
+}
+
+TEST_F(HistoryOfThreeTest, MistakenRestoreThatMayMissACompletionWaitsOnlyForTheOtherReplicas) {
+  const StoreState backup = run_service({0, 1, 2});
+  remove_absent_replica(2);
+  const StoreState written = run_service({0, 1});
+  commands.restore_backup(1, backup);
+  get_disk(1).generation->set_may_miss_completion(true);
+  expect_wait({1, 0}, "waiting for replica 2");
+  EXPECT_TRUE(is_blocked(0));
+  expect_service_with({1, 0, 2}, written);
 }
 
 TEST_F(HistoryOfThreeTest, RestoreThatLeftOnlyAStoreOnOneReplicaAddsTheLossMarker) {
