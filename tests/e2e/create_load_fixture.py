@@ -31,9 +31,9 @@ WRITER_COUNT = 4
 STOP_INTERVAL = 1.5
 # The device of this user stays signed in, and adds contacts as fast as the limits allow.
 RESIDENT = "user0"
-INITIAL_FIELDS = {"password": None, "suspended": False, "display_name": "", "contacts": [],
-                  "blocked_users": [], "call_policy": "anyone", "chosen_presence": None,
-                  "missed_calls": [], "contact_requests": []}
+INITIAL_FIELDS: Message = {
+    "password": None, "suspended": False, "display_name": "", "contacts": [], "blocked_users": [],
+    "call_policy": "anyone", "chosen_presence": None, "missed_calls": [], "contact_requests": []}
 
 # The account that a write changes, the fields that it sets, and the function that sends it.
 Write = tuple[str, Message, Callable[[], Message]]
@@ -44,16 +44,14 @@ def generate_account_writes(peer: Peer, admin: Admin | None, prefix: str) -> Ite
     def make_write(owner: str, fields: Message, command: str, **arguments: str) -> Write:
         return owner, fields, lambda: peer.try_command(command, **arguments)
 
-    def make_admin_write(fields: Message, command: str) -> Write:
+    def try_admin_command(command: str, name: str) -> Message:
         assert admin
-        return user, fields, lambda: admin.try_command("--timeout", "3s", command, user)
+        return admin.try_command("--timeout", "3s", command, name)
 
     def dial_previous_user() -> Message:
         peer.try_command("call", user=previous)
         time.sleep(0.1)
-        assert admin
-        reply = admin.try_command("--timeout", "3s", "export-account", previous)
-        return {"ok": bool(reply.get("missed_calls"))}
+        return {"ok": bool(try_admin_command("export-account", previous).get("missed_calls"))}
 
     for index in itertools.count():
         previous, user = f"{prefix}-{index - 1}", f"{prefix}-{index}"
@@ -85,9 +83,9 @@ def generate_account_writes(peer: Peer, admin: Admin | None, prefix: str) -> Ite
         if admin and index % 3 == 1:
             yield user, {"password": "third"}, lambda: peer.try_command(
                 "reset_password", user=user, new_password="third",
-                token=make_admin_write({}, "issue-token")[2]().get("token", "none"))
-            yield make_admin_write({"suspended": True}, "suspend-account")
-            yield make_admin_write({"suspended": False}, "reinstate-account")
+                token=try_admin_command("issue-token", user).get("token", "none"))
+            yield user, {"suspended": True}, lambda: try_admin_command("suspend-account", user)
+            yield user, {"suspended": False}, lambda: try_admin_command("reinstate-account", user)
 
 
 def generate_contact_writes(peer: Peer) -> Iterator[Write]:

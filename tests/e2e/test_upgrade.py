@@ -127,15 +127,16 @@ def test_recovery_of_the_old_program_outranks_the_excluded_disks(old_cluster: Cl
     check_accounts(old_cluster, RECOVERED_CONTACTS)
 
 
-# Since 0.3, bob's password change has raised his login epoch too.
-@pytest.mark.parametrize("old_cluster, bob_epoch", [(name, 3 if name == "0.3" else 2)
-                                                    for name in VERSIONS], indirect=["old_cluster"])
+# In 0.3, bob's password change has replaced his session by a resume.
+@pytest.mark.parametrize("old_cluster, bob_epoch", [
+    (name, make_epoch(3, 1) if name == "0.3" else make_epoch(2)) for name in VERSIONS
+], indirect=["old_cluster"])
 def test_devices_resume_without_a_password(old_cluster: Cluster, bob_epoch: int) -> None:
     start_replicas(old_cluster.replicas)
-    for process_counter in (1, 2):
+    for start_count in (1, 2):
         ann, bob = (start_device(old_cluster, user) for user in ("ann", "bob"))
-        for peer, login_epoch in ((ann, 2), (bob, bob_epoch)):
-            peer.wait_for_event("signed_in", epoch=make_epoch(login_epoch, process_counter))
+        for peer, epoch in ((ann, make_epoch(2)), (bob, bob_epoch)):
+            peer.wait_for_event("signed_in", epoch=epoch + start_count)
         check_account_of_ann(ann, FINAL_CONTACTS)
         assert bob.get_status()["presence"] == "invisible"
         for peer in (ann, bob):
