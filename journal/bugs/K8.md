@@ -64,3 +64,11 @@ not reach it. `test_sign_network_ignores_an_altered_status_reply` alters replies
 could acknowledge its writes: `test_replacement_of_the_signing_key_keeps_the_history` failed in 2 of 5 runs under load. Keeping the previous key's history would keep one that a thief of
 that key had signed. So the configuration now carries the history's description and signature, about 85 bytes (`ClientHasAHistoryThroughoutTheReplacementOfTheKey`).
 `EpochRangeTest` shows the limit of 2^22 logins.
+
+## The range of a history's epochs
+
+A login that would leave fewer than two epochs below the next history's is now refused with `rate_limited`, and a revocation of an account that has no session and no room takes none.
+So the last session can still be revoked, and no epoch repeats. The account then cannot sign in until the next `restore` or `recover`. Only its owner or the operator can use up its 4 million epochs.
+`NextHistoryStartsAboveOneMoreLogin` was the expected failure, and `LastLoginIsRevokedWithinTheRangeAndNoneFollows` runs a client and the operator at the limit.
+
+List versions have the same offset, and are not bounded: those of a user with 2^22 list changes in one history can repeat in the next. Refusing a change would also refuse a block.

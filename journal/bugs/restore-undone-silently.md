@@ -36,3 +36,16 @@ The second cannot reach a replica on another host, to which the key and the ledg
 An unsigned restore keeps it too, which is what the expected failure shows.
 
 `status` and `DirectoryBlocked` now say when every replica with a leader is fenced. They give no command, because `recover` refuses a quorum.
+
+## The restores that no command can inform
+
+"No fix" assumed that the two participants cannot tell the cases apart. The restored one can: at its own `restore` it is known whether a later one could write to it. Its origin now records
+`may_miss_completion` if the history is unsigned, or if any peer address is not a loopback address. Only then does a formation wait for silent replicas that could complete a majority,
+which is the reverted rule above. A replica on the same host that already runs now reads the history that the last command writes; before, it was skipped.
+
+Requiring `--history` for several replicas would have deleted the staging altogether. It would also break every script that restores a local network with the key at hand.
+
+**Test.** `RestoreOfAStoppedNonparticipantCounts` was the expected failure. `test_unsigned_restore_of_a_majority_waits_for_its_late_replica` and
+`test_running_replica_learns_that_the_restore_has_reached_a_majority` fail with 0.3. The rule only adds a wait, so no model changed.
+
+**Cost.** One such restore by mistake, beside an absent replica of three, stops the directory until that replica returns or the restored `data_dir` is emptied.

@@ -1,4 +1,4 @@
-"""A replica's files outside data_dir, when they are older or newer than its store."""
+"""What a rollback or a restore outdates: peer addresses, the roster record and tokens."""
 
 import shutil
 import signal
@@ -10,6 +10,7 @@ from pathlib import Path
 from administration import Admin
 from cluster import Cluster, kill_replicas, start_replicas
 from driver import Network, run_successfully, wait_until
+from test_histories import create_backup, make_restore_command
 from test_resize import remove_replicas
 from test_rosters import (SUPERNODE_COUNT, get_config_file, kill_nodes, start_takeover,
                           wait_for_coverage)
@@ -59,3 +60,18 @@ def test_restored_replica_keeps_its_roster_record_until_it_serves(tmp_path: Path
         for replica in network.replicas[1:]:
             network.restart_node(replica)
         start_takeover(network, "second").wait_for_event("signed_in")
+
+
+def test_restore_voids_the_tokens_that_its_backup_holds(cluster: Cluster) -> None:
+    admin = Admin(cluster.directory)
+    token = admin.run_command("issue-token", "user1")["token"]
+    backup = create_backup(cluster)
+    cluster.start_peer(cluster.replicas[0]).run_command("sign_in", user="user1", token=token)
+    kill_replicas(cluster.replicas)
+    for replica in cluster.replicas:
+        run_successfully(*make_restore_command(replica, backup), "--replace")
+    start_replicas(cluster.replicas)
+    peer = cluster.start_peer(cluster.replicas[0])
+    assert peer.try_command("sign_in", user="user1", token=token).get("error") == "invalid_token"
+    peer.run_command("sign_in", user="user1",
+                     token=admin.run_command("issue-token", "user1")["token"])

@@ -97,6 +97,7 @@ class DirectoryCluster final : private Node {
       replica.store.values = backup;
       directory::raise_epoch_floor(replica.store, loss_time);
       directory::raise_version_offset(replica.store);
+      directory::record_history_start(replica.store, get_unix_time());
     }
     restart_replicas();
   }

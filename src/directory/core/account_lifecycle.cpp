@@ -15,6 +15,9 @@ using Operation = proto::AdminOperation;
 
 /// A token that expires before this many used ones is refused, although it may be unused.
 constexpr int used_token_count_max = 32;
+/// A history whose start is further in the future got it from a wrong clock, which must not refuse
+/// every identity token until then.
+constexpr std::chrono::seconds history_start_lead_max = 1h;
 
 tl::unexpected<Error> make_token_error(std::string message) {
   return make_error(ErrorCode::invalid_token, std::move(message));
@@ -31,7 +34,18 @@ const proto::UsedToken* find_used_token(const proto::TokenState& tokens,
   return match != tokens.used_tokens().end() ? &*match : nullptr;
 }
 
-Result<> check_token(const proto::TokenState& tokens, const proto::TokenUse& use) {
+bool is_of_earlier_history(const proto::TokenState& tokens, const proto::TokenUse& use,
+                           const HistoryStart& start) {
+  if (!use.has_identity()) {
+    return tokens.issued_token_floor() != start.epoch_floor;
+  }
+  return start.unix_time != 0 &&
+         start.unix_time <= use.unix_time() + history_start_lead_max.count() &&
+         use.identity().issue_time() <= start.unix_time + identity_clock_skew_max.count();
+}
+
+Result<> check_token(const proto::TokenState& tokens, const proto::TokenUse& use,
+                     const HistoryStart& history_start) {
   if (find_used_token(tokens, use) != nullptr) {
     return make_token_error("the token has been used");
   }
@@ -41,12 +55,21 @@ Result<> check_token(const proto::TokenState& tokens, const proto::TokenUse& use
                                    as_byte_view(use.token_hash()))) {
       return make_token_error("the token is not the latest that was issued for this user");
     }
+    if (is_of_earlier_history(tokens, use, history_start)) {
+      return make_token_error(
+          "the token was issued before the directory's last restore or recovery");
+    }
     return use.unix_time() < tokens.issued_token_expiry()
                ? Result<>()
                : make_token_error("the token has expired");
   }
   if (use.identity().expiry_time() <= tokens.forgotten_token_expiry()) {
     return make_token_error("the token may have been used");
+  }
+  if (is_of_earlier_history(tokens, use, history_start)) {
+    return make_token_error(fmt::format(
+        "the token's iat must be over {} s after the directory's last restore or recovery",
+        identity_clock_skew_max.count()));
   }
   // A service whose clock is ahead may have signed such a token before the revocation.
   if (tokens.revocation_time() != 0 &&
@@ -100,12 +123,14 @@ PasswordVerifier read_verifier(const std::string& field) {
 
 }  // namespace
 
-Result<> check_token_use(const std::optional<Account>& record, const proto::TokenUse& use) {
+Result<> check_token_use(const std::optional<Account>& record, const proto::TokenUse& use,
+                         const HistoryStart& history_start) {
   const bool exists = record && !record->attributes.is_deleted();
   const bool is_suspended = exists && record->attributes.is_suspended();
   // The identity service vouches for its token's holder, who may learn of a suspension at once.
-  if (Result<> result = check_token(
-          record ? record->attributes.tokens() : proto::TokenState::default_instance(), use);
+  if (Result<> result =
+          check_token(record ? record->attributes.tokens() : proto::TokenState::default_instance(),
+                      use, history_start);
       !result && !(is_suspended && use.has_identity())) {
     return result;
   }
@@ -153,7 +178,7 @@ bool AccountLifecycle::try_create_account(UserId user, const proto::AccountCreat
 
 bool AccountLifecycle::apply_token_use(UserId user, const proto::TokenUse& use) {
   auto record = accounts_.find_record(user);
-  if (!check_token_use(record, use)) {
+  if (!check_token_use(record, use, history_start_)) {
     return false;
   }
   const bool exists = record && !record->attributes.is_deleted();
@@ -209,6 +234,7 @@ Result<std::uint32_t> AccountLifecycle::apply_operation(const Operation& operati
           operation.issue_token().token_hash());
       account->attributes.mutable_tokens()->set_issued_token_expiry(
           unix_time + operation.issue_token().lifetime_seconds());
+      account->attributes.mutable_tokens()->set_issued_token_floor(history_start_.epoch_floor);
       break;
     default:
       return 0;

@@ -11,6 +11,7 @@
 //   account of that name continues them, so it repeats no presence key and accepts no earlier
 //   token.
 // - A revocation (by the operator, a password reset or a deletion) voids the earlier tokens.
+// - So does a new history, for every account.
 // - A token is used once: its id stays in `used_tokens`, or its expiry is at most
 //   `forgotten_token_expiry`. Neither depends on a clock.
 #pragma once
@@ -28,7 +29,8 @@ namespace cedarline::directory {
 inline constexpr std::chrono::seconds token_login_lifetime = 5min;
 
 /// Returns why `use` cannot be applied to `record`, which is of AccountStore::find_record.
-Result<> check_token_use(const std::optional<Account>& record, const proto::TokenUse& use);
+Result<> check_token_use(const std::optional<Account>& record, const proto::TokenUse& use,
+                         const HistoryStart& history_start);
 /// Returns the account's record of `use`, or null unless that very request has been applied.
 const proto::UsedToken* find_applied_use(const Account& record, const proto::TokenUse& use);
 /// Returns the verifier that a sign-in of the device must match: that of its token, or else that of
@@ -41,8 +43,12 @@ class AccountLifecycle {
   /// Ends the user's login as a takeover does, and returns the login epoch that must be fenced.
   using LoginRevoker = std::function<std::uint32_t(UserId user, const Account& account)>;
 
-  AccountLifecycle(AccountStore& accounts, const VersionOffsets& offsets, LoginRevoker revoke_login)
-      : accounts_(accounts), offsets_(offsets), revoke_login_(std::move(revoke_login)) {}
+  AccountLifecycle(AccountStore& accounts, const VersionOffsets& offsets,
+                   const HistoryStart& history_start, LoginRevoker revoke_login)
+      : accounts_(accounts),
+        offsets_(offsets),
+        history_start_(history_start),
+        revoke_login_(std::move(revoke_login)) {}
 
   /// Returns false if the name is in use, or the request is that of a deleted account.
   bool try_create_account(UserId user, const proto::AccountCreation& creation);
@@ -62,6 +68,7 @@ class AccountLifecycle {
 
   AccountStore& accounts_;
   const VersionOffsets& offsets_;
+  const HistoryStart& history_start_;
   LoginRevoker revoke_login_;
 };
 

@@ -16,7 +16,8 @@ enum class FloorKey : std::uint8_t {
   minimum_offset,
   latest_offset,
   previous_offset,
-  first_lost_position
+  first_lost_position,
+  history_start_time
 };
 
 std::uint32_t load_floor(KeyValueStore& store, FloorKey key) {
@@ -39,6 +40,16 @@ std::uint32_t load_epoch_floor(KeyValueStore& store) {
 void raise_epoch_floor(KeyValueStore& store, std::uint32_t loss_time) {
   const std::uint32_t floor = load_epoch_floor(store);
   put_floor(store, FloorKey::epoch_floor, loss_time > floor ? loss_time : floor + floor_increment);
+}
+
+HistoryStart load_history_start(KeyValueStore& store) {
+  const std::uint32_t unix_time = load_floor(store, FloorKey::history_start_time);
+  return {unix_time, unix_time != 0 ? load_epoch_floor(store) : 0};
+}
+
+void record_history_start(KeyValueStore& store, std::int64_t unix_time) {
+  put_floor(store, FloorKey::history_start_time,
+            static_cast<std::uint32_t>(std::clamp<std::int64_t>(unix_time, 1, UINT32_MAX)));
 }
 
 VersionOffsets load_version_offsets(KeyValueStore& store) {

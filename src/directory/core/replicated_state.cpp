@@ -15,6 +15,8 @@ constexpr Duration replica_timeout = 4s;
 constexpr Duration maintenance_interval = 1s;
 /// A hint update is ignored if it repeats one of this many before it.
 constexpr std::uint8_t hint_replay_window = 64;
+/// What revoke_login takes.
+constexpr std::uint64_t revocation_epoch_count = 2;
 
 /// The front end has checked the size.
 template <typename Value>
@@ -30,6 +32,11 @@ bool is_condition_met(const SessionRow& row, const SignInCommand& command) {
   return command.type == CommandType::resume
              ? row.owner_id == command.owner_id && command.condition > row.resume_counter
              : row.generation == command.condition;
+}
+
+bool starts_login(const SessionRow& row, const SignInCommand& command) {
+  return command.type != CommandType::resume || !command.certificate ||
+         command.certificate->login_epoch != row.epoch;
 }
 
 bool try_replace_verifier(Account& account, const proto::VerifierChange& change) {
@@ -212,7 +219,9 @@ void ReplicatedState::apply_sign_in(const SignInCommand& command, std::uint8_t p
     apply_repeated_sign_in(row, command);
     return;
   }
-  if (!is_condition_met(row, command)) {
+  if (!is_condition_met(row, command) ||
+      (rules_ >= LogRules::version_0_4 && starts_login(row, command) &&
+       has_exhausted_epochs(row))) {
     return;
   }
   advance_epoch(row, command);
@@ -243,6 +252,10 @@ void ReplicatedState::apply_sign_in(const SignInCommand& command, std::uint8_t p
   sessions_.put_row(row);
 }
 
+bool ReplicatedState::has_exhausted_epochs(const SessionRow& row) const {
+  return row.epoch + revocation_epoch_count >= get_login_epoch_max(epoch_floor_);
+}
+
 void ReplicatedState::raise_login_epoch(SessionRow& row, std::uint64_t installation_id) {
   const bool is_first_login = row.epoch == 0;
   row.epoch = std::max(row.epoch, epoch_floor_) + 1;
@@ -259,7 +272,7 @@ void ReplicatedState::advance_epoch(SessionRow& row, const SignInCommand& comman
   const bool is_resume = command.type == CommandType::resume;
   if (command.certificate) {
     row.previous_counter = row.resume_counter % (1U << previous_counter_bit_count);
-    row.starts_login = is_resume && command.certificate->login_epoch == row.epoch ? 0 : 1;
+    row.starts_login = starts_login(row, command) ? 1 : 0;
     if (row.starts_login != 0) {
       raise_login_epoch(row, get_installation_id(command));
     }
@@ -445,11 +458,14 @@ std::uint32_t ReplicatedState::revoke_login(UserId user, const Account& account)
   const SessionRow* stored = sessions_.find_row(user);
   const SessionRow replaced = stored != nullptr ? *stored : SessionRow{.user = user};
   SessionRow row = replaced;
+  // No login can follow the one that has ended, so further revocations need no epoch.
+  const bool needs_epochs =
+      rules_ < LogRules::version_0_4 || row.session_id != 0 || !has_exhausted_epochs(row);
   // The first rise stands for a login, so that every party takes the session for a replaced one.
-  if (row.epoch < UINT32_MAX - 1) {
+  if (needs_epochs && row.epoch < UINT32_MAX - 1) {
     raise_login_epoch(row);
   }
-  if (row.epoch < UINT32_MAX) {
+  if (needs_epochs && row.epoch < UINT32_MAX) {
     revoke_session(row);
   }
   row.generation = std::max(row.generation, epoch_floor_) + 1;

@@ -69,6 +69,10 @@ class ReplicatedState {
 
   std::uint32_t get_epoch_floor() const { return epoch_floor_; }
   const VersionOffsets& get_version_offsets() const { return version_offsets_; }
+  const HistoryStart& get_history_start() const { return history_start_; }
+  /// Whether another login of the user would leave too few epochs of this history for its
+  /// revocation.
+  bool has_exhausted_epochs(const SessionRow& row) const;
   const LogClock& get_clock() const { return clock_; }
   Duration get_log_time(TimePoint now) const { return clock_.get_time(now); }
 
@@ -132,7 +136,8 @@ class ReplicatedState {
   TakeoverTable takeovers_;
   const std::uint32_t epoch_floor_;
   const VersionOffsets version_offsets_;
-  AccountLifecycle lifecycle_{accounts_, version_offsets_,
+  const HistoryStart history_start_ = load_history_start(store_);
+  AccountLifecycle lifecycle_{accounts_, version_offsets_, history_start_,
                               std::bind_front(&ReplicatedState::revoke_login, this)};
   RosterTable rosters_;
   Administration administration_{store_, lifecycle_, pool_, rosters_};

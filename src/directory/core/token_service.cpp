@@ -122,7 +122,9 @@ void TokenService::answer_use(TimePoint now, const Requester& requester, const p
     // The keys have changed since the verification. The client retransmits.
   } else if (verification_error) {
     send_result(now, requester, use.device_id(), make_refusal(*verification_error));
-  } else if (const Result<> check = check_token_use(record, use); !check) {
+  } else if (const Result<> check =
+                 check_token_use(record, use, context_.state.get_history_start());
+             !check) {
     send_result(now, requester, use.device_id(), make_refusal(check.error()));
   }
 }

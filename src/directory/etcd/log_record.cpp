@@ -1,5 +1,7 @@
 #include "directory/etcd/log_record.hpp"
 
+#include <ctime>
+
 #include "crypto/secure_random.hpp"
 #include "directory/disk/checksum.hpp"
 #include "wire/codec.hpp"
@@ -48,7 +50,16 @@ std::uint32_t get_entry_checksum(std::string_view value) {
 }
 
 std::string encode_loss_marker(std::uint32_t loss_time) {
-  return encode_entry_value(wire::Writer().write(loss_time, std::uint16_t{0}).get_view());
+  const std::int64_t unix_time = std::time(nullptr);
+  return encode_entry_value(
+      wire::Writer().write(loss_time, std::uint16_t{0}, unix_time).get_view());
+}
+
+std::optional<std::int64_t> find_marker_unix_time(ByteView marker) {
+  if (marker.size() != loss_marker_size) {
+    return std::nullopt;
+  }
+  return wire::Reader(marker.subspan(loss_marker_time_offset)).read<std::int64_t>();
 }
 
 bool is_loss_marker(const LogRecord& record) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 
 #include "base/bytes.hpp"
@@ -31,13 +32,18 @@ bool decode_entry_value(std::string& value);
 /// Returns the checksum that an entry's value ends in.
 std::uint32_t get_entry_checksum(std::string_view value);
 
-/// A loss marker is an entry of only a time and two zero bytes; earlier versions wrote
-/// fewer of those. It means that entries before it may have been lost.
-inline constexpr std::size_t loss_marker_size = sizeof(std::uint32_t) + 2;
+/// A loss marker is an entry of only a history number, two zero bytes and the Unix time. Earlier
+/// versions wrote no Unix time, and up to two zero bytes. It means that entries before it may have
+/// been lost.
+inline constexpr std::size_t loss_marker_time_offset = sizeof(std::uint32_t) + 2;
+inline constexpr std::size_t loss_marker_size = loss_marker_time_offset + sizeof(std::int64_t);
 constexpr bool is_loss_marker_size(std::size_t entry_size) {
-  return entry_size >= sizeof(std::uint32_t) && entry_size <= loss_marker_size;
+  return entry_size == loss_marker_size ||
+         (entry_size >= sizeof(std::uint32_t) && entry_size <= loss_marker_time_offset);
 }
 std::string encode_loss_marker(std::uint32_t loss_time);
+/// Returns nothing for a marker of an earlier version.
+std::optional<std::int64_t> find_marker_unix_time(ByteView marker);
 bool is_loss_marker(const LogRecord& record);
 
 bool is_record_intact(const LogRecord& record);

@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "directory/core/epoch_floor.hpp"
+#include "directory/etcd/log_record.hpp"
 #include "directory/recovery/history.hpp"
 #include "directory/recovery/lag_detector.hpp"
 #include "directory/replica/front_end_loop.hpp"
@@ -253,6 +254,9 @@ class ClientService final : private ReplicatedLog, private LogFollower::Sink {
       raise_epoch_floor(store_, *loss_time);
       if (!migration::apply_earlier_loss_marker(store_, as_byte_view(entry.data))) {
         raise_version_offset(store_);
+      }
+      if (const auto unix_time = etcd::find_marker_unix_time(as_byte_view(entry.data))) {
+        record_history_start(store_, *unix_time);
       }
       store_.commit_revision(revision);
       has_ended_ = true;

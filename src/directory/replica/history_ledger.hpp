@@ -7,15 +7,11 @@
 #include <filesystem>
 #include <set>
 
+#include "directory/core/epoch_floor.hpp"
 #include "overlay/config.hpp"
 
 namespace cedarline::directory {
 
-/// An epoch is a history number plus a count of one user's sign-ins. So no epoch repeats unless a
-/// user has had this many in one history.
-inline constexpr std::uint32_t history_number_step = 1U << 22;
-/// Release 0.2 took the seconds since 2025 as the number, and reaches this in 2033.
-inline constexpr std::uint32_t first_history_number = 1U << 28;
 /// Leaves half of the epochs unused. It allows 448 runs of `restore` and `recover`.
 inline constexpr std::uint32_t history_number_max = INT32_MAX;
 
