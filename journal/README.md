@@ -109,6 +109,7 @@ code of its time, and names commits. All testers and reviewers in it are models.
 - [page-checksums](decisions/page-checksums.md): Page checksums in table files, against stale disk blocks.
 - [interrupted-commands](decisions/interrupted-commands.md): Killing the operator's commands at every system call.
 - [migration](decisions/migration.md): One module converts earlier formats.
+- [log-rules](decisions/log-rules.md): A log entry names the rules that apply it, so an upgrade changes no result.
 - [package-upgrade](decisions/package-upgrade.md): A trial of the upgrade to the packages of 0.2.
 
 ### Features and programs

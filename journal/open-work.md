@@ -10,7 +10,7 @@ shared 32 cores with seven other workloads, at a load of 50 to 290, so real-time
 | [Witnesses](decisions/witness-protocol.md), [rosters](decisions/roster-records.md), [certificates](decisions/certificates.md) | Built, and [improved](results/outage-storms.md). No rival design was built. `flash-storm` [ran on real processes](results/versions-side-by-side.md), and missed its presence lag in one run of three; `shared-patch` did not. On the last code, `shared-patch` has one fresh seed, `flash-storm` two and `long-outage` none. `slow-replica-links` misses its target with 0.37 to 0.58%. A witness sends 97 kbit/s in the full-size run and 191 in a calling peak, against 50. The median takeover was not compared with one without witnesses. A refusal by 13 signatures has no model |
 | [Even counts](decisions/even-counts.md) | The schedules, procedures and disk sweeps pass at 3 to 6 replicas, and [the audit](results/audit-0.3.md) at 4, 5 and 6. At three, every run of it had stalls of the machine |
 | [Debian 13](results/debian-13.md) | The upgrade passes. `make test` failed four end-to-end tests there, which then passed alone, three of them after a fix of the test. It was not repeated as a whole |
-| [Administration](decisions/administration.md) | Built, without a model, a broken build or a fuzz target. A running session outlives a raised minimum version. `restore` can revive a used token |
+| [Administration](decisions/administration.md) | Built, without a model, a broken build or a fuzz target. A running session outlives a raised minimum version. |
 | Missed calls, contact requests | Built. Their cost on the thread that applies the log is not measured, and the harness does not use the call policy |
 | [SIP gateway](decisions/sip-gateway.md), PCM frames, C interface, proxy | Built. No real sound device was tried. The gateway was not run under systemd |
 | [Certified stores](decisions/certified-stores.md) | A wrongly applied entry is still found only by a comparison. The seeded schedules do not run its rules |
