@@ -33,6 +33,16 @@ bool is_immediate(CommandKind kind) {
   return api::get_description(kind).prerequisite == api::Prerequisite::none;
 }
 
+/// A dial belongs to the session that these leave, and follows an earlier dial.
+bool can_affect_dial(CommandKind kind) {
+  return !needs_session(kind) || is_revocation(kind) || kind == change_password || kind == call;
+}
+
+bool is_read(CommandKind kind) {
+  return kind == list_contacts || kind == list_missed_calls || kind == list_contact_requests ||
+         kind == get_profile;
+}
+
 Result<> normalize_arguments(Command& command) {
   if (has_user_argument(command.kind)) {
     auto user_name = crypto::normalize_user_name(command.user);
@@ -223,10 +233,33 @@ void CommandQueue::start_command(TimePoint now, WaitingCommand entry) {
   }
 }
 
+bool CommandQueue::try_start_overtaking_command(TimePoint now) {
+  bool follows_only_reads = true;
+  std::list<WaitingCommand>& waiting = state_.get_mutable().waiting;
+  for (auto entry = waiting.begin(); entry != waiting.end(); ++entry) {
+    const CommandKind kind = entry->command.kind;
+    if ((kind == call || (kind == set_presence && follows_only_reads)) &&
+        get_wait_end(*entry) <= now) {
+      WaitingCommand started = std::move(*entry);
+      waiting.erase(entry);
+      start_command(now, std::move(started));
+      return true;
+    }
+    if (can_affect_dial(kind)) {
+      return false;
+    }
+    follows_only_reads &= is_read(kind);
+  }
+  return false;
+}
+
 void CommandQueue::handle_timeout(TimePoint now) {
   while (!state_->waiting.empty()) {
     timeout_ = get_wait_end(state_->waiting.front());
     if (timeout_ > now) {
+      if (try_start_overtaking_command(now)) {
+        continue;
+      }
       return;
     }
     std::list<WaitingCommand>& waiting = state_.get_mutable().waiting;

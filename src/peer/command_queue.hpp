@@ -12,7 +12,8 @@ namespace cedarline::peer {
 
 /// Starts the user's commands in the order given, each once no open command can change its effect.
 /// A command so belongs to the sign-in that precedes it. Deadlines count from a command's arrival,
-/// so the earlier commands have ended when a later one is due.
+/// so the earlier commands have ended when a later one is due. A command that needs no directory
+/// overtakes the waiting ones that cannot change its effect.
 class CommandQueue {
  public:
   class Owner {
@@ -68,6 +69,8 @@ class CommandQueue {
   TimePoint get_wait_end(const WaitingCommand& entry) const;
   Result<> check_start(TimePoint now, const WaitingCommand& entry) const;
   void start_command(TimePoint now, WaitingCommand entry);
+  /// Returns whether it has started one.
+  bool try_start_overtaking_command(TimePoint now);
   void schedule_update();
 
   const overlay::Context& context_;

@@ -195,6 +195,24 @@ TEST_F(CommandOrderTest, HangUpCancelsACallThatWaitsForASignIn) {
               ElementsAre(ok, ErrorCode::cancelled, ok));
 }
 
+TEST_F(CommandOrderTest, CallOvertakesAWaitingCommandUnlessThatChangesTheSession) {
+  for (const auto& [command, is_overtaken] :
+       {std::pair(Command{.kind = set_presence, .presence = Presence::busy}, true),
+        std::pair(make_sign_in("bob"), false), std::pair(Command{sign_out}, false)}) {
+    WholePeer& device = add_user("ann");
+    cut_off_peer(device);
+    device.submit_command({remove_contact, "bob"});
+    device.submit_command(command);
+    device.submit_command({.kind = call, .user = "carl", .call_id = CallId{7}});
+    // Only a dial that has started is known to set_hold.
+    EXPECT_EQ(get_outcome(device.run_command({.kind = set_hold, .call_id = CallId{7}})),
+              is_overtaken ? ErrorCode::invalid_argument : ErrorCode::unknown_call);
+    device.kill_process();
+    network.filter = nullptr;
+    network.run_for(10s);
+  }
+}
+
 TEST_F(CommandOrderTest, MuteAppliesToACallThatWaitsForASignIn) {
   add_supernode();
   add_user("carl");
