@@ -12,17 +12,26 @@ namespace {
 /// After a longer stall, such as a suspend, the missed frames are not sent in a burst.
 constexpr Duration frame_backlog_max = 200ms;
 
-/// Checks the input file too, so that a bad one is reported before the first call.
-std::unique_ptr<Sink> open_recording(const AudioOptions& options) {
-  if (!options.input_file.empty()) {
-    open_wav_source(options.input_file);
+std::unique_ptr<BackgroundFile> open_input(const std::filesystem::path& path) {
+  if (path.empty()) {
+    return nullptr;
   }
+  // A bad file is reported before the first call.
+  open_wav_source(path);
+  return std::make_unique<BackgroundFile>("audio file " + path.string(),
+                                          [path] { return open_wav_source(path); });
+}
+
+std::unique_ptr<BackgroundFile> open_recording(const AudioOptions& options) {
   if (std::error_code error;
       std::filesystem::equivalent(options.input_file, options.output_file, error)) {
     throw InputError("the audio output file would overwrite the input file " +
                      options.input_file.string());
   }
-  return options.output_file.empty() ? nullptr : open_wav_sink(options.output_file);
+  return options.output_file.empty()
+             ? nullptr
+             : std::make_unique<BackgroundFile>("audio file " + options.output_file.string(),
+                                                open_wav_sink(options.output_file));
 }
 
 }  // namespace
@@ -30,6 +39,7 @@ std::unique_ptr<Sink> open_recording(const AudioOptions& options) {
 VoiceEngine::VoiceEngine(AudioOptions options, Callbacks callbacks)
     : options_(std::move(options)),
       callbacks_(std::move(callbacks)),
+      input_(open_input(options_.input_file)),
       recording_(open_recording(options_)),
       capture_(options_.sound_device.empty() || !options_.input_file.empty()
                    ? nullptr
@@ -71,9 +81,11 @@ void VoiceEngine::receive_frame(CallId call_id, std::uint32_t sequence, Bytes fr
 }
 
 void VoiceEngine::open_call(CallId call_id) {
-  call_ = Call{.id = call_id, .is_recording = recording_ != nullptr};
-  if (!options_.input_file.empty()) {
-    try_action([&] { call_->input_file = open_wav_source(options_.input_file); });
+  call_ = Call{.id = call_id};
+  for (BackgroundFile* file : {input_.get(), recording_.get()}) {
+    if (file != nullptr) {
+      file->start_call();
+    }
   }
   call_->next_frame_time = runtime::read_boot_clock();
   frame_timer_.set_deadline(call_->next_frame_time);
@@ -81,16 +93,20 @@ void VoiceEngine::open_call(CallId call_id) {
 
 void VoiceEngine::process_frame(TimePoint now) {
   Call& call = *call_;
-  PcmFrame captured = exchange_frame(capture_.get(), {});
-  if (call.input_file && !try_action([&] { captured = call.input_file->read_frame(); })) {
-    call.input_file.reset();
-  }
+  const PcmFrame captured = input_ ? input_->read_frame() : exchange_frame(capture_.get(), {});
   pcm_voice_.write_captured_frame(call.id, captured);
 
   PcmFrame received{};
   pcm_voice_.read_playback_frame(call.id, received);
   exchange_frame(playback_.get(), received);
-  call.is_recording = call.is_recording && try_action([&] { recording_->write_frame(received); });
+  if (recording_) {
+    recording_->write_frame(received);
+  }
+  for (BackgroundFile* file : {input_.get(), recording_.get()}) {
+    if (const auto warning = file != nullptr ? file->take_warning() : std::nullopt) {
+      callbacks_.report_warning(*warning);
+    }
+  }
   call.next_frame_time =
       std::max(call.next_frame_time + audio_frame_interval, now - frame_backlog_max);
   frame_timer_.set_deadline(call.next_frame_time);
@@ -104,16 +120,6 @@ PcmFrame VoiceEngine::exchange_frame(DeviceWorker* worker, const PcmFrame& frame
     callbacks_.report_warning(message);
   }
   return worker->exchange_frame(frame);
-}
-
-bool VoiceEngine::try_action(const std::function<void()>& action) const {
-  try {
-    action();
-    return true;
-  } catch (const std::runtime_error& error) {
-    callbacks_.report_warning(error.what());
-    return false;
-  }
 }
 
 }  // namespace cedarline::audio

@@ -3,6 +3,7 @@
 #include <functional>
 #include <optional>
 
+#include "audio/background_file.hpp"
 #include "audio/device_worker.hpp"
 #include "audio/pcm_voice.hpp"
 #include "cedarline/client.hpp"
@@ -31,23 +32,19 @@ class VoiceEngine final : public Voice {
  private:
   struct Call {
     CallId id{};
-    /// A write error ends the recording of this call only.
-    bool is_recording = false;
     TimePoint next_frame_time;
-    std::unique_ptr<Source> input_file;
   };
 
   void open_call(CallId call_id);
   void process_frame(TimePoint now);
   /// Returns silence if `worker` is null.
   PcmFrame exchange_frame(DeviceWorker* worker, const PcmFrame& frame) const;
-  /// Reports an exception from `action` as a warning and returns false: the call goes on.
-  bool try_action(const std::function<void()>& action) const;
 
   AudioOptions options_;
   Callbacks callbacks_;
-  std::unique_ptr<Sink> recording_;
   /// Each is null unless the options ask for it.
+  std::unique_ptr<BackgroundFile> input_;
+  std::unique_ptr<BackgroundFile> recording_;
   std::unique_ptr<DeviceWorker> capture_;
   std::unique_ptr<DeviceWorker> playback_;
   PcmVoice pcm_voice_;

@@ -1,5 +1,7 @@
+#include <fcntl.h>
 #include <sndfile.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 
 #include <cmath>
 #include <complex>
@@ -162,7 +164,35 @@ TEST(VoiceEngine, WriteErrorEndsTheRecordingOfOneCall) {
 
   engine.start_call(CallId{2});
   ASSERT_EQ(tenth_frame.get_future().wait_for(30s), std::future_status::ready);
+  // The recording has its own thread.
+  for (int count = 0; count < 3000 && std::filesystem::file_size(path) <= 10 * sizeof(PcmFrame);
+       ++count) {
+    std::this_thread::sleep_for(10ms);
+  }
   EXPECT_GT(std::filesystem::file_size(path), 10 * sizeof(PcmFrame));
+}
+
+TEST(VoiceEngine, InputFileThatHangsStopsNeitherTheCallNorTheExit) {
+  const test::TemporaryDirectory root;
+  const auto path = root.get_path() / "input.wav";
+  open_wav_sink(path)->write_frame(make_tone());
+  std::promise<std::string> warning;
+  std::atomic<int> frame_count = 0;
+  std::optional<VoiceEngine> engine;
+  engine.emplace(
+      AudioOptions{.input_file = path},
+      VoiceEngine::Callbacks{
+          .send_frame = [&](CallId, const Bytes&) { ++frame_count; },
+          .report_warning = [&](const std::string& message) { warning.set_value(message); }});
+  // A FIFO without a writer blocks its reader.
+  std::filesystem::remove(path);
+  ASSERT_EQ(mkfifo(path.c_str(), 0600), 0);
+  engine->start_call(CallId{1});
+  EXPECT_EQ(warning.get_future().wait_for(10s), std::future_status::ready);
+  EXPECT_GT(frame_count, 0);
+  auto destruction = std::async(std::launch::async, [&] { engine.reset(); });
+  EXPECT_EQ(destruction.wait_for(10s), std::future_status::ready);
+  close(open(path.c_str(), O_WRONLY | O_NONBLOCK));
 }
 
 TEST(VoiceEngine, RefusesToOverwriteItsInput) {
