@@ -17,12 +17,17 @@ void CommandPipeline::submit_command(Command command) {
   if (replies_.size() == open_commands_max) {
     print_oldest_reply();
   }
+  replies_.push(start_command(std::move(command)));
+}
+
+std::future<std::string> CommandPipeline::start_command(Command command) {
   const auto promise = std::make_shared<std::promise<std::string>>();
-  replies_.push(promise->get_future());
+  std::future<std::string> text = promise->get_future();
   const CommandKind kind = command.kind;
   client_.submit_command(std::move(command), [promise, kind](const Reply& reply) {
     promise->set_value(api::format_text_reply(kind, reply));
   });
+  return text;
 }
 
 void CommandPipeline::print_all_replies() {
@@ -32,6 +37,7 @@ void CommandPipeline::print_all_replies() {
 }
 
 void CommandPipeline::print_oldest_reply() {
+  wait_until_ready(replies_.front());
   print_line(replies_.front().get());
   replies_.pop();
 }

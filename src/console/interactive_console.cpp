@@ -1,4 +1,5 @@
 #include <atomic>
+#include <map>
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
@@ -19,10 +20,31 @@ namespace {
 
 constexpr std::string_view byte_order_mark = "\xef\xbb\xbf";
 
+/// Returns the command's name and its arguments.
+std::pair<std::string, std::string> split_line(std::string_view raw_line) {
+  const std::string line = config::trim_text(std::string(
+      raw_line.substr(raw_line.starts_with(byte_order_mark) ? byte_order_mark.size() : 0)));
+  const std::string name = line.substr(0, line.find_first_of(word_separators));
+  return {absl::StrReplaceAll(absl::AsciiStrToLower(name), {{"-", "_"}}),
+          config::trim_text(line.substr(name.size()))};
+}
+
+bool is_exit(std::string_view name) { return name == "quit" || name == "exit"; }
+
+bool is_call_control(CommandKind kind) {
+  using enum CommandKind;
+  return kind == answer || kind == reject || kind == hang_up || kind == set_mute ||
+         kind == set_hold;
+}
+
+bool is_ready(const auto& future) { return future.wait_for(0s) == std::future_status::ready; }
+
 class InteractiveConsole {
  public:
   InteractiveConsole(ClientOptions options, LineReader& input)
-      : input_(input), client_(add_event_handler(std::move(options))), pipeline_(client_) {}
+      : input_(input),
+        client_(add_event_handler(std::move(options))),
+        pipeline_(client_, [this] { start_later_controls(); }) {}
 
   void run_commands() {
     print_line("Type help for the list of commands.");
@@ -31,25 +53,26 @@ class InteractiveConsole {
       if (input_.is_interrupted()) {
         break;
       }
-      const std::string line = config::trim_text(
-          raw_line->substr(raw_line->starts_with(byte_order_mark) ? byte_order_mark.size() : 0));
-      const std::string name =
-          absl::AsciiStrToLower(line.substr(0, line.find_first_of(word_separators)));
-      if (name == "quit" || name == "exit") {
+      const auto [name, arguments] = split_line(*raw_line);
+      if (is_exit(name)) {
         break;
       }
-      if (name == "help") {
+      if (auto control = early_controls_.extract(input_.get_line_offset())) {
+        can_overtake_ = input_.is_terminal() || is_ready(control.mapped());
+        print_reply(std::move(control.mapped()));
+      } else if (name == "help") {
         wait_for_dial();
         pipeline_.print_all_replies();
         print_line(format_help());
       } else if (!name.empty()) {
-        run_command(absl::StrReplaceAll(name, {{"-", "_"}}),
-                    config::trim_text(line.substr(name.size())));
+        run_command(name, arguments);
       }
+      can_overtake_ = true;
       if (!input_.has_buffered_line()) {
         pipeline_.print_all_replies();
       }
     }
+    can_overtake_ = false;
     wait_for_dial();
     pipeline_.print_all_replies();
   }
@@ -75,6 +98,14 @@ class InteractiveConsole {
       print_line(api::format_text_reply(command->kind, client_.execute_command(*command)));
       return;
     }
+    if (command && is_call_control(command->kind)) {
+      can_overtake_ = false;
+      wait_for_dial();
+      can_overtake_ = may_be_overtaken(command->kind);
+      print_reply(pipeline_.start_command(*command));
+      return;
+    }
+    can_overtake_ = command && may_be_overtaken(command->kind);
     wait_for_dial();
     if (command && api::get_description(command->kind).is_batched) {
       pipeline_.submit_command(*command);
@@ -85,21 +116,78 @@ class InteractiveConsole {
       start_dial(*command);
       return;
     }
-    const CommandKind kind = command ? command->kind : CommandKind{};
-    const Reply reply =
-        command ? client_.execute_command(*command) : Reply{.error = command.error()};
+    std::string reply;
+    if (command) {
+      std::future<std::string> text = pipeline_.start_command(*command);
+      pipeline_.wait_until_ready(text);
+      reply = text.get();
+    } else {
+      reply = api::format_text_reply({}, {.error = command.error()});
+    }
     if (name == to_string(CommandKind::sign_in)) {
       if (!command) {
         client_.execute_command(api::make_invalid_sign_in());
       }
       pipelined_size_ = input_.get_written_size();
     }
-    print_line(api::format_text_reply(kind, reply));
+    print_line(reply);
   }
 
-  bool is_dialling() const {
-    return dial_.valid() && dial_.wait_for(0s) != std::future_status::ready;
+  void print_reply(std::future<std::string> reply) {
+    pipeline_.print_all_replies();
+    pipeline_.wait_until_ready(reply);
+    print_line(reply.get());
   }
+
+  /// A script's commands about the call keep their order. A dial changes what a control refers to.
+  bool may_be_overtaken(CommandKind kind) const {
+    return kind != CommandKind::call &&
+           (input_.is_terminal() ||
+            api::get_description(kind).prerequisite != api::Prerequisite::none);
+  }
+
+  /// Starts the call controls in the unread input, so that no slow command delays them. Each reply
+  /// is printed when run_commands reaches its line.
+  void start_later_controls() {
+    if (!can_overtake_ || latest_call_ == CallId{} || input_.is_interrupted()) {
+      return;
+    }
+    const std::string_view text = input_.peek_input();
+    for (std::size_t start = 0, end = 0; (end = text.find('\n', start)) != std::string_view::npos;
+         start = end + 1) {
+      if (!try_pass_line(input_.get_unread_offset() + start, text.substr(start, end - start))) {
+        return;
+      }
+    }
+  }
+
+  /// Starts `line` if it is a call control. Returns whether a later one may start.
+  bool try_pass_line(std::size_t offset, std::string_view line) {
+    const auto [name, arguments] = split_line(line);
+    const auto description = api::find_command(name);
+    if (!description) {
+      return name.empty() || (input_.is_terminal() && !is_exit(name));
+    }
+    const CommandKind kind = (*description)->kind;
+    if (!is_call_control(kind)) {
+      // The next line may be a password.
+      return may_be_overtaken(kind) &&
+             std::ranges::none_of((*description)->parameters, &api::Parameter::is_secret);
+    }
+    if (!early_controls_.contains(offset)) {
+      const Result<Command> command = read_command(input_, name, arguments, latest_call_);
+      if (!command) {
+        return true;
+      }
+      if (is_dialling() && !is_dial_control(*command)) {
+        return false;
+      }
+      early_controls_[offset] = pipeline_.start_command(*command);
+    }
+    return input_.is_terminal() || is_ready(early_controls_[offset]);
+  }
+
+  bool is_dialling() const { return dial_.valid() && !is_ready(dial_); }
 
   bool is_dial_control(const Command& command) const {
     return is_dialling() &&
@@ -134,6 +222,7 @@ class InteractiveConsole {
 
   void wait_for_dial() {
     if (dial_.valid()) {
+      pipeline_.wait_until_ready(dial_);
       dial_.get();
     }
   }
@@ -141,6 +230,10 @@ class InteractiveConsole {
   LineReader& input_;
   /// Ready once the reply to the latest `call` has been printed.
   std::future<void> dial_;
+  /// The replies of the lines that start_later_controls has started, by their offsets.
+  std::map<std::size_t, std::future<std::string>> early_controls_;
+  /// Whether a later control may precede the current line.
+  bool can_overtake_ = false;
   /// The input that was written before the reply to the latest sign_in.
   std::size_t pipelined_size_ = 0;
   /// It precedes `client_`, whose events set it.

@@ -1,5 +1,6 @@
 #include "console/terminal.hpp"
 
+#include <poll.h>
 #include <sys/ioctl.h>
 #include <termios.h>
 
@@ -8,6 +9,11 @@
 #include "console/output.hpp"
 
 namespace cedarline::console {
+namespace {
+
+constexpr std::size_t buffer_size = std::size_t{64} << 10;
+
+}  // namespace
 
 bool LineReader::is_terminal() const { return isatty(descriptor_) != 0; }
 
@@ -20,7 +26,7 @@ std::size_t LineReader::get_written_size() const {
 }
 
 std::optional<std::string> LineReader::read_line() {
-  line_offset_ = read_size_ - unread_.size();
+  line_offset_ = get_unread_offset();
   std::string line;
   bool has_line_end = false;
   while (!has_line_end && (!unread_.empty() || fill_buffer())) {
@@ -41,8 +47,24 @@ std::optional<std::string> LineReader::read_line() {
   return line;
 }
 
+std::string_view LineReader::peek_input() {
+  pollfd entry{.fd = descriptor_, .events = POLLIN};
+  while (!is_at_end_ && unread_.size() < buffer_size && poll(&entry, 1, 0) == 1) {
+    const std::size_t kept_size = unread_.size();
+    buffer_ = std::string(unread_);
+    buffer_.resize(buffer_size);
+    const ssize_t size = read(descriptor_, &buffer_[kept_size], buffer_size - kept_size);
+    unread_ = std::string_view(buffer_).substr(0, kept_size + std::max<ssize_t>(size, 0));
+    if (size <= 0) {
+      is_at_end_ = size == 0;
+      break;
+    }
+    read_size_ += size;
+  }
+  return unread_;
+}
+
 bool LineReader::fill_buffer() {
-  constexpr std::size_t buffer_size = std::size_t{64} << 10;
   buffer_.resize(buffer_size);
   while (!is_at_end_) {
     // What was written before the signal is still read, up to the capacity of a pipe.

@@ -26,6 +26,11 @@ class LineReader {
   /// Whether read_line will return without reading from the descriptor.
   bool has_buffered_line() const { return unread_.find('\n') != std::string_view::npos; }
 
+  /// Returns the input that read_line has yet to return, as far as it can be read without waiting,
+  /// and up to 64 KiB. The view is valid until the next read. Its offset is get_unread_offset.
+  std::string_view peek_input();
+  std::size_t get_unread_offset() const { return read_size_ - unread_.size(); }
+
   /// The offset in the input of the line that read_line last returned.
   std::size_t get_line_offset() const { return line_offset_; }
   /// Returns how many bytes have been written to the input, or SIZE_MAX if the writer may be

@@ -121,3 +121,23 @@ def test_hang_up_cancels_a_dial_in_json_and_in_the_console(network: Network) -> 
     connect_call(bob, carol)
     wait_for_audio(carol)
     assert not bob.get_status()["call_held"]
+
+
+def test_console_controls_a_call_while_earlier_commands_wait(network: Network) -> None:
+    bob = network.start_user("bob")
+    bob.run_command("create_account", user="ann", password=make_password("ann"))
+    terminal = Terminal(network)
+    terminal.type_line("sign_in ann", "Enter password: ")
+    terminal.type_line(make_password("ann"), "Signed in as ann")
+    call_id = bob.run_command("call", user="ann")["call_id"]
+    terminal.wait_for_text("bob is calling")
+    terminal.type_line("answer", "Connected to bob")
+    network.signal_node(network.replicas[0])
+    for line in ("list_missed_calls", "remove_contact bob", "set_mute on", "get_status", "hang_up"):
+        terminal.type_line(line, line)
+    terminal.wait_for_text("Call ended")
+    assert "unavailable" not in terminal.transcript
+    bob.wait_for_event("call_ended", call_id=call_id, reason="remote_hung_up")
+    # The replies keep their order.
+    for text in ("unavailable", "OK", "signed in as ann", "OK"):
+        terminal.wait_for_text(text)
