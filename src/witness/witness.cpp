@@ -202,6 +202,7 @@ directory::proto::WitnessReport Witness::build_report(TimePoint now, const Roste
   }
   report.set_lease_nonce(is_active ? membership.lease.offer_nonce(now, environment_.random) : 0);
   report.set_lease_remaining_s(membership.lease.get_remaining_time(now) / 1s);
+  report.set_has_short_leases(true);
   report.set_has_successor(membership.has_successor);
   report.set_retirement_mark(membership.retirement_mark);
   // An inactive roster signs for nobody, which is a floor for all of its users.
@@ -267,9 +268,10 @@ void Witness::handle_request(TimePoint now, const Endpoint& source, const Witnes
   const auto [grant, refusal] = proof ? std::pair(confirmation_granted, confirmation_refused)
                                       : std::pair(permit_granted, permit_refused);
   environment_.observer.handle_trace(verdict == Verdict::granted ? grant : refusal);
+  const Duration lease_time = membership->lease.get_remaining_time(now);
   const WitnessAnswer answer{
       request.token, sign_attestation(environment_.suite, get_keys(), question, request.roster,
-                                      verdict, membership->lease.get_remaining_time(now) > 0s)};
+                                      verdict, lease_time > 0s, !is_short_lease(lease_time))};
   const auto send_answer = [this, source, answer] {
     environment_.transport.send_in_class(source, encode_witness_answer(answer).get_view(),
                                          TrafficClass::call_setup);

@@ -7,7 +7,10 @@ namespace {
 
 using overlay::StateKey;
 
-constexpr std::uint8_t format_version = 1;
+/// The fields are those of version 1. A program without short leases must not load a key that has
+/// been offered with them.
+constexpr std::uint8_t format_version = 2;
+constexpr std::uint8_t format_version_min = 1;
 constexpr std::size_t waiters_max = 1024;
 constexpr Duration write_timeout = 30s;
 constexpr Duration write_retry_delay = 5s;
@@ -20,7 +23,8 @@ Bytes encode_record(const proto::StoredState& record) {
 
 std::optional<proto::StoredState> load_record(overlay::StateStore& records, StateKey key) {
   const auto bytes = records.load_record(key);
-  if (!bytes || bytes->empty() || bytes->front() != format_version) {
+  if (!bytes || bytes->empty() || bytes->front() < format_version_min ||
+      bytes->front() > format_version) {
     return std::nullopt;
   }
   return wire::parse_message<proto::StoredState>(ByteView(*bytes).subspan(1));

@@ -68,4 +68,10 @@ Duration LeaseTimers::get_roster_wait(TimePoint now, std::uint64_t position) con
              : std::max(match->second.start_time + witness::lease_wait - now, Duration{});
 }
 
+Duration LeaseTimers::get_short_wait(TimePoint now, std::uint64_t position) const {
+  return std::max(
+      get_roster_wait(now, position) - (witness::lease_wait - witness::short_lease_wait),
+      Duration{});
+}
+
 }  // namespace cedarline::directory

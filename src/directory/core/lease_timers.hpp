@@ -21,6 +21,8 @@ class LeaseTimers {
   /// Both return the rest of the lease wait, which is 0 once it is over.
   Duration get_roster_wait(TimePoint now, std::uint64_t position) const;
   Duration get_history_wait(TimePoint now) const { return get_roster_wait(now, history_position); }
+  /// The same for the short leases.
+  Duration get_short_wait(TimePoint now, std::uint64_t position) const;
 
  private:
   static constexpr std::uint64_t history_position = 0;

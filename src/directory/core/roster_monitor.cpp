@@ -85,6 +85,7 @@ RosterMonitor::RosterMonitor(TimePoint now, const RosterTable& table,
 void RosterMonitor::update_roster(TimePoint now, const RosterTable& table) {
   const proto::LiveRoster& roster = table.get_rosters().at(roster_.position());
   roster_.set_renewal_count(roster.renewal_count());
+  roster_.set_short_lease_members(roster.short_lease_members());
   roster_.set_is_retiring(roster.is_retiring());
   roster_.set_is_succession_known(roster.is_succession_known());
   for (std::size_t index = 0; index < members_.size(); ++index) {
@@ -111,6 +112,20 @@ std::vector<UserId> RosterMonitor::update_erasures(TimePoint now) {
         member.is_absent();
   }
   return fences_.set_erased_members(erased_members);
+}
+
+void RosterMonitor::update_contact_time(TimePoint now) {
+  if (count_members([](const MemberState& member) {
+        return member.is_present() || member.is_erased;
+      }) >= witness::late_retirement_quorum) {
+    contact_time_ = contact_time_.value_or(now);
+  } else {
+    contact_time_.reset();
+  }
+}
+
+bool RosterMonitor::has_stable_contact(TimePoint now) const {
+  return contact_time_ && now - *contact_time_ >= 2 * directive_interval;
 }
 
 void RosterMonitor::announce_successor(TimePoint now) {
@@ -305,6 +320,7 @@ std::vector<UserId> RosterMonitor::handle_report(TimePoint now,
     }
     member.lease_expiry = now + std::min<Duration>(std::chrono::seconds(report.lease_remaining_s()),
                                                    witness::lease_lifetime);
+    member.has_short_leases = report.has_short_leases();
     member.has_successor = report.has_successor();
     if (retirement_mark_ != 0 && report.retirement_mark() != 0) {
       if (report.retirement_wait_ms() == 0) {
@@ -394,14 +410,21 @@ bool RosterMonitor::needs_renewal(TimePoint now, std::uint32_t rank) {
 }
 
 proto::LeaseRenewal RosterMonitor::prepare_renewal(TimePoint now) {
-  for (MemberState& member : members_) {
+  MemberSet short_lease_members(roster_.renewal_count() == 0 ? UINT32_MAX
+                                                             : roster_.short_lease_members());
+  for (std::size_t index = 0; index < members_.size(); ++index) {
+    MemberState& member = members_[index];
     member.proposed_lease_nonce = is_signing(member) ? member.lease_nonce : 0;
+    if (member.proposed_lease_nonce != 0) {
+      short_lease_members[index] = member.has_short_leases;
+    }
   }
   next_renewal_time_ = now + renewal_gap_min;
   renewal_proposal_id_ = ++last_nonce_;
   proto::LeaseRenewal renewal;
   renewal.set_renewal_count(roster_.renewal_count());
   renewal.set_proposal_id(renewal_proposal_id_);
+  renewal.set_short_lease_members(short_lease_members.to_ulong());
   return renewal;
 }
 

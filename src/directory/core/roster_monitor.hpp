@@ -50,6 +50,8 @@ struct MemberState {
   std::uint64_t granted_lease_nonce = 0;
   TimePoint lease_expiry = TimePoint::min();
 
+  /// See proto::WitnessReport.
+  bool has_short_leases = false;
   bool has_successor = false;
   bool has_retired = false;
   /// It has retired for this history, and knows of no successor.
@@ -137,6 +139,21 @@ class RosterMonitor {
              return !member.is_absent() || member.is_erased;
            }) >= witness::fence_quorum;
   }
+  /// Returns whether the retirement of the members for which `has_retired` holds would leave no
+  /// permit possible, once the short leases have expired.
+  bool has_late_quorum(const auto& has_retired) const {
+    MemberSet retired_members;
+    for (std::size_t index = 0; index < members_.size(); ++index) {
+      retired_members[index] = has_retired(members_[index]);
+    }
+    return retired_members.count() >= witness::late_retirement_quorum &&
+           (retired_members | MemberSet(roster_.short_lease_members())).all();
+  }
+  /// Returns whether late_retirement_quorum members have been answering or erased for so long that
+  /// every running member has answered. Before, this replica may be what was cut off.
+  bool has_stable_contact(TimePoint now) const;
+  /// Call every second.
+  void update_contact_time(TimePoint now);
   /// A replacement takes about 20 s, and needs a quorum to be left at its end.
   bool is_losing_members() const {
     constexpr std::size_t absent_count_min = 4;
@@ -175,6 +192,8 @@ class RosterMonitor {
   std::uint64_t renewal_proposal_id_ = 0;
   TimePoint next_renewal_time_;
   std::optional<TimePoint> renewal_need_time_;
+  /// Since when late_retirement_quorum members have been answering or erased.
+  std::optional<TimePoint> contact_time_;
   TimePoint next_query_time_ = TimePoint::min();
   /// Of the first query since the last confirmation.
   std::optional<TimePoint> query_time_;

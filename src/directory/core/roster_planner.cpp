@@ -318,7 +318,9 @@ std::optional<proto::RosterCommand> RosterPlanner::review_roster(const View& vie
     proto::RosterCommand command;
     command.set_position(roster.position());
     command.set_start_retirement(true);
-    return monitor.has_fence_quorum() ? std::optional(command) : std::nullopt;
+    return monitor.has_fence_quorum() && monitor.has_stable_contact(view.now)
+               ? std::optional(command)
+               : std::nullopt;
   }
   const bool splits = is_too_large(view.state, own_range) &&
                       count_options(options, Membership::none) >= 2 * witness::roster_size;

@@ -26,15 +26,31 @@ constexpr int listed_waits_max = 64;
 constexpr Rate notice_rate{.units_per_second = 400, .burst_units = 800};
 
 bool is_usable(TimePoint now, const RosterMonitor& monitor) {
+  const Duration lease_time = monitor.get_remaining_lease(now);
+  const std::size_t quorum = witness::is_short_lease(lease_time) ? witness::permit_quorum
+                                                                 : witness::extended_permit_quorum;
   return !monitor.get_roster().is_retiring() &&
          monitor.get_lease_age(now) >= witness::publication_time_min &&
-         monitor.count_signers() >= witness::permit_quorum && monitor.get_remaining_lease(now) > 0s;
+         monitor.count_signers() >= quorum && lease_time > 0s;
 }
 
 // One without a lease ends as soon as a fence is stuck on it.
 bool is_blocking(const RosterMonitor& monitor) {
   return monitor.get_roster().renewal_count() > 0 && !monitor.has_fence_quorum() &&
          !monitor.has_confirmed_quorum();
+}
+
+bool can_acknowledge(const MemberState& member) { return !member.is_absent() || member.is_erased; }
+
+/// Returns how long a roster blocks takeovers if none of its absent members returns.
+Duration compute_blocked_time(TimePoint now, const LeaseTimers& timers,
+                              const RosterMonitor& monitor) {
+  const std::uint64_t position = monitor.get_roster().position();
+  const Duration wait = timers.get_roster_wait(now, position);
+  const Duration retirement_time = witness::witness_wait + maintenance_interval;
+  return monitor.has_late_quorum(can_acknowledge)
+             ? std::min(wait, timers.get_short_wait(now, position) + retirement_time)
+             : wait;
 }
 
 std::uint32_t round_up_to_seconds(Duration duration) {
@@ -294,6 +310,18 @@ std::optional<Duration> RosterService::find_blocked_time(TimePoint now, UserId u
     return adoption_.is_history_wait_missing() ? std::optional(maintenance_interval) : std::nullopt;
   }
   const std::scoped_lock lock(mutex_);
+  // After this replica's start, members count as absent only once they have been asked for 3 s.
+  const auto is_unverified = [&](const proto::LiveRoster* roster) {
+    const auto monitor = monitors_.find(roster->position());
+    return roster->renewal_count() > 0 && monitor != monitors_.end() &&
+           monitor->second.has_fence_quorum() && !monitor->second.has_confirmed_quorum() &&
+           monitor->second.count_members([](const MemberState& member) {
+             return member.is_present() || member.is_erased;
+           }) < witness::fence_quorum;
+  };
+  if (!is_first_login && std::ranges::any_of(table_.list_covering_rosters(user), is_unverified)) {
+    return maintenance_interval;
+  }
   return find_wait_before(now, user, is_first_login ? 0 : UINT64_MAX);
 }
 
@@ -306,8 +334,8 @@ std::optional<Duration> RosterService::find_wait_before(TimePoint now, UserId us
   for (const proto::LiveRoster* roster : table_.list_covering_rosters(user, position)) {
     if (const auto monitor = monitors_.find(roster->position());
         monitor != monitors_.end() && is_blocking(monitor->second)) {
-      wait = std::max(
-          wait, std::optional(state_.get_lease_timers().get_roster_wait(now, roster->position())));
+      wait = std::max(wait, std::optional(compute_blocked_time(now, state_.get_lease_timers(),
+                                                               monitor->second)));
     }
   }
   return wait;
@@ -374,6 +402,7 @@ void RosterService::maintain_rosters(TimePoint now) {
     for (const UserId user : monitor.update_erasures(now)) {
       fence_checks_.emplace(now, user);
     }
+    monitor.update_contact_time(now);
     if (auto command = monitor.poll_quorum_command(now);
         command && proposer_.has_recent_commit(now)) {
       propose_command(now, *std::move(command));
@@ -425,20 +454,26 @@ std::optional<proto::RosterCommand> RosterService::find_roster_command(TimePoint
            successor.get_lease_age(now) >= retirement_delay &&
            successor.count_vouchers(now) >= witness::fence_quorum;
   };
+  const auto has_retired = [&](const MemberState& member) {
+    return member.has_retired || member.is_erased || (roster.is_abandoned() && member.is_absent());
+  };
+  const bool are_short_leases_over =
+      state_.get_lease_timers().get_short_wait(now, roster.position()) == 0s;
   proto::RosterCommand command;
   if (state_.get_lease_timers().get_roster_wait(now, roster.position()) == 0s ||
       (roster.renewal_count() == 0 && !monitor.has_confirmed_quorum() &&
        monitor.get_fences().has_unanswered_fence())) {
     command.set_expire_roster(roster.renewal_count());
   } else if (roster.is_retiring()) {
-    if (monitor.count_members([&](const MemberState& member) {
-          return member.has_retired || member.is_erased ||
-                 (roster.is_abandoned() && member.is_absent());
-        }) < witness::fence_quorum) {
+    // Nothing renews a retiring roster, so the end needs no condition.
+    if (monitor.count_members(has_retired) < witness::fence_quorum &&
+        !(are_short_leases_over && monitor.has_late_quorum(has_retired))) {
       return std::nullopt;
     }
     command.set_end_roster(true);
-  } else if (list_own_ranges(monitors_, monitor, has_leases).empty()) {
+  } else if (list_own_ranges(monitors_, monitor, has_leases).empty() ||
+             (are_short_leases_over && is_blocking(monitor) && monitor.has_stable_contact(now) &&
+              monitor.has_late_quorum(can_acknowledge))) {
     command.set_start_retirement(true);
   } else if ((roster.renewal_count() > 0 || announce_succession(now, monitor)) &&
              monitor.needs_renewal(now, state_.get_replica_rank(roster.position()))) {
@@ -500,7 +535,7 @@ void RosterService::update_status(TimePoint now) {
     }
     if (is_blocking(monitor)) {
       blocked_ranges.push_back(get_range(monitor.get_roster()));
-      wait = std::max(wait, timers.get_roster_wait(now, position));
+      wait = std::max(wait, compute_blocked_time(now, timers, monitor));
     }
   }
   status_ = {.coverage_ppm = to_parts_per_million(get_covered_share(std::move(covered_ranges))),

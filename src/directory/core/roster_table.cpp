@@ -251,7 +251,7 @@ bool RosterTable::apply_roster_command(proto::LiveRoster& roster,
   const bool is_renewable = is_current(roster) && !roster.is_retiring();
   if (command.has_renew_lease() && is_renewable &&
       command.renew_lease().renewal_count() == roster.renewal_count()) {
-    renew_lease(roster, command.renew_lease().proposal_id());
+    renew_lease(roster, command.renew_lease());
   } else if ((command.has_start_retirement() && is_renewable) ||
              (command.has_abandon_roster() && is_current(roster))) {
     roster.set_is_retiring(true);
@@ -276,7 +276,7 @@ bool RosterTable::apply_roster_command(proto::LiveRoster& roster,
   return true;
 }
 
-void RosterTable::renew_lease(proto::LiveRoster& roster, std::uint64_t proposal_id) {
+void RosterTable::renew_lease(proto::LiveRoster& roster, const proto::LeaseRenewal& renewal) {
   for (const proto::LiveRoster* predecessor : list_predecessors(roster)) {
     if (!predecessor->is_succession_known()) {
       proto::LiveRoster& stored = rosters_.at(predecessor->position());
@@ -285,8 +285,9 @@ void RosterTable::renew_lease(proto::LiveRoster& roster, std::uint64_t proposal_
     }
   }
   roster.set_renewal_count(roster.renewal_count() + 1);
+  roster.set_short_lease_members(renewal.short_lease_members());
   store_record(roster.position(), roster);
-  events_.renewals.push_back({roster.position(), proposal_id});
+  events_.renewals.push_back({roster.position(), renewal.proposal_id()});
 }
 
 void RosterTable::erase_roster(std::uint64_t position) {

@@ -93,7 +93,7 @@ class RosterTable {
   void adopt_rosters(const proto::RosterAdoption& adoption);
   bool create_roster(const proto::RosterCreation& creation);
   bool apply_roster_command(proto::LiveRoster& roster, const proto::RosterCommand& command);
-  void renew_lease(proto::LiveRoster& roster, std::uint64_t proposal_id);
+  void renew_lease(proto::LiveRoster& roster, const proto::LeaseRenewal& renewal);
   void erase_roster(std::uint64_t position);
   void settle_range(const UserRange& range);
   bool is_fence_needed(UserId user, std::uint64_t position) const;

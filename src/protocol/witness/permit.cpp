@@ -6,9 +6,17 @@ namespace cedarline::witness {
 namespace {
 
 constexpr std::uint8_t vouching_flag = 0x80;
+/// In place of vouching_flag. Version 0.3 rejects it, and so accepts no extended lease.
+constexpr std::uint8_t extended_lease_flag = 0x40;
+
+bool has_short_lease(const Attestation& attestation) {
+  return attestation.is_vouching && !attestation.is_lease_extended;
+}
 
 std::uint8_t encode_flags(const Attestation& attestation) {
-  return to_underlying(attestation.verdict) | (attestation.is_vouching ? vouching_flag : 0);
+  const std::uint8_t lease_flag =
+      attestation.is_lease_extended ? extended_lease_flag : vouching_flag;
+  return to_underlying(attestation.verdict) | (attestation.is_vouching ? lease_flag : 0);
 }
 
 wire::Writer encode_signed_content(const Question& question, const RosterId& roster,
@@ -40,8 +48,9 @@ std::optional<Decision> verify_evidence(const crypto::Suite& suite,
 
 Attestation sign_attestation(const crypto::Suite& suite, const crypto::SigningKeyPair& keys,
                              const Question& question, const RosterId& roster, Verdict verdict,
-                             bool is_vouching) {
-  Attestation attestation{keys.public_key, verdict, is_vouching};
+                             bool is_vouching, bool is_lease_extended) {
+  Attestation attestation{
+      keys.public_key, verdict, is_vouching, {}, is_vouching && is_lease_extended};
   attestation.signature =
       suite.sign_message(keys, encode_signed_content(question, roster, attestation).get_view());
   return attestation;
@@ -76,11 +85,12 @@ std::optional<Attestation> read_attestation(wire::Reader& reader) {
   const auto key = reader.read<crypto::PublicKey>();
   const auto flags = reader.read<std::uint8_t>();
   const auto signature = reader.read<crypto::Signature>();
-  const std::uint8_t verdict = flags & ~vouching_flag;
+  const bool is_lease_extended = (flags & extended_lease_flag) != 0;
+  const std::uint8_t verdict = flags & ~(is_lease_extended ? extended_lease_flag : vouching_flag);
   if (!reader.is_valid() || verdict >= verdict_count) {
     return std::nullopt;
   }
-  return Attestation{key, Verdict{verdict}, (flags & vouching_flag) != 0, signature};
+  return Attestation{key, Verdict{verdict}, flags != verdict, signature, is_lease_extended};
 }
 
 bool Tally::add_attestation(const crypto::Suite& suite, const Question& question,
@@ -101,6 +111,15 @@ std::size_t Tally::count_attestations(Verdict verdict) const {
   return std::ranges::count(attestations_, verdict, &Attestation::verdict);
 }
 
+std::size_t Tally::compute_quorum(Verdict verdict) const {
+  const std::size_t short_lease_count =
+      std::ranges::count_if(attestations_, [&](const Attestation& attestation) {
+        return attestation.verdict == verdict && has_short_lease(attestation);
+      });
+  return verdict == Verdict::granted && short_lease_count < voucher_quorum ? extended_permit_quorum
+                                                                           : permit_quorum;
+}
+
 std::optional<Verdict> Tally::get_verdict() const {
   // A fence that is under way can leave a quorum for each of two verdicts. The refusal is newer.
   for (std::uint8_t index = verdict_count; index-- > 0;) {
@@ -109,7 +128,7 @@ std::optional<Verdict> Tally::get_verdict() const {
         std::ranges::count_if(attestations_, [&](const Attestation& attestation) {
           return attestation.verdict == verdict && attestation.is_vouching;
         });
-    if (count_attestations(verdict) >= permit_quorum && voucher_count >= voucher_quorum) {
+    if (count_attestations(verdict) >= compute_quorum(verdict) && voucher_count >= voucher_quorum) {
       return verdict;
     }
   }
@@ -121,6 +140,7 @@ std::vector<Attestation> Tally::select_attestations(Verdict verdict, std::size_t
   std::ranges::copy_if(attestations_, std::back_inserter(selected),
                        [&](const Attestation& other) { return other.verdict == verdict; });
   std::ranges::stable_partition(selected, &Attestation::is_vouching);
+  std::ranges::stable_partition(selected, has_short_lease);
   selected.resize(std::min(selected.size(), count));
   return selected;
 }

@@ -54,6 +54,8 @@ struct Attestation {
   /// The witness holds a lease for the roster.
   bool is_vouching = false;
   crypto::Signature signature{};
+  /// With is_vouching: the short part of the lease is over.
+  bool is_lease_extended = false;
   bool operator==(const Attestation&) const = default;
 };
 
@@ -62,7 +64,7 @@ inline constexpr std::size_t attestation_size =
 
 Attestation sign_attestation(const crypto::Suite& suite, const crypto::SigningKeyPair& keys,
                              const Question& question, const RosterId& roster, Verdict verdict,
-                             bool is_vouching);
+                             bool is_vouching, bool is_lease_extended = false);
 
 void write_question(wire::Writer& writer, const Question& question);
 std::optional<Question> read_question(wire::Reader& reader);
@@ -81,11 +83,14 @@ class Tally {
   }
   std::size_t count_attestations(Verdict verdict) const;
 
-  /// Returns the verdict of permit_quorum members, of which voucher_quorum vouch. A refusal needs
-  /// as many as a grant, so that a few liars cannot end sessions.
+  /// Returns the attestations that `verdict` needs: extended_permit_quorum for a grant without
+  /// voucher_quorum short leases, and otherwise permit_quorum.
+  std::size_t compute_quorum(Verdict verdict) const;
+  /// Returns the verdict of a quorum, of which voucher_quorum vouch. A refusal needs a quorum too,
+  /// so that a few liars cannot end sessions.
   std::optional<Verdict> get_verdict() const;
 
-  /// Returns at most `count` attestations of `verdict`, the vouchers first.
+  /// Returns at most `count` attestations of `verdict`: short leases first, then extended ones.
   std::vector<Attestation> select_attestations(Verdict verdict, std::size_t count) const;
 
  private:

@@ -148,7 +148,7 @@ void EvidenceGatherer::send_new_evidence(TimePoint now, Poll& poll) {
   const std::size_t count = is_confirmation(poll.inquiry) &&
                                     poll.tally.count_attestations(*verdict) >= witness::fence_quorum
                                 ? witness::fence_quorum
-                                : witness::permit_quorum;
+                                : poll.tally.compute_quorum(*verdict);
   if (std::exchange(poll.sent_count, count) >= count) {
     return;
   }

@@ -79,6 +79,14 @@ TEST_F(FenceTest, KnownAbsenceSparesTheOldSession) {
   add_signed_in_device("bob");
 }
 
+TEST_F(FenceTest, RestartedReplicasSpareTheOldSessionOfABlockedTakeover) {
+  stop_members(absent_count_max + 1);
+  network.run_for(10s);
+  cluster.restart_replicas();
+  EXPECT_FALSE(start_takeover().wait_until_signed_in(30s));
+  EXPECT_TRUE(can_ring(*old_device));
+}
+
 TEST_F(FenceTest, RefusalNamesTheWitnessesOnlyIfTheDirectoryAnswers) {
   stop_members(absent_count_max + 1);
   network.run_for(10s);

@@ -100,6 +100,15 @@ TEST_F(RosterHandoverTest, UnknownSuccessorCostsALeaseWait) {
   EXPECT_EQ(count_earlier_vouchers(), 0U);
 }
 
+TEST_F(RosterHandoverTest,
+       ExpectedFailureUsersSignInWithinTenMinutesWithoutARecordOfTheLastRoster) {
+  add_roster();
+  const auto backup = cluster.create_backup();
+  replace_roster();
+  cluster.restore_backup(backup);
+  EXPECT_TRUE(try_sign_in("ann", 10min));
+}
+
 TEST_F(RosterHandoverTest, OneReplicasRecordNamesTheSuccessor) {
   add_roster();
   const auto backup = cluster.create_backup();

@@ -213,10 +213,19 @@ TEST_F(RosterTest, MembersWithNewKeysReplaceTheirOldOnesAtOnce) {
 }
 
 // As when their machines are installed again, and get new machine ids.
-TEST_F(RosterTest, ExpectedFailureUsersSignInWithinTenMinutesAfterElevenMembersVanish) {
+TEST_F(RosterTest, UsersSignInWithinTenMinutesAfterElevenMembersVanish) {
   add_signed_in_device("ann");
   add_roster(3 * witness::roster_size);
   stop_members(witness::roster_size - witness::fence_quorum + 1);
+  SessionDevice& device = add_device();
+  device.start_command(make_sign_in("ann"));
+  EXPECT_TRUE(device.wait_until_signed_in(10min));
+}
+
+TEST_F(RosterTest, ExpectedFailureUsersSignInWithinTenMinutesAfterSeventeenMembersVanish) {
+  add_signed_in_device("ann");
+  add_roster(3 * witness::roster_size);
+  stop_members(witness::roster_size - witness::late_retirement_quorum + 1);
   SessionDevice& device = add_device();
   device.start_command(make_sign_in("ann"));
   EXPECT_TRUE(device.wait_until_signed_in(10min));

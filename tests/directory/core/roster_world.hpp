@@ -68,6 +68,7 @@ class ScriptedWitness final : public Node {
   std::uint64_t session_id = 1;
   std::uint64_t state_location = 0;
   std::uint32_t login_epoch = 1;
+  bool has_short_leases = true;
   /// By history number.
   std::map<std::uint32_t, Table> tables;
   std::map<witness::RosterId, Membership> memberships;
@@ -139,6 +140,7 @@ class ScriptedWitness final : public Node {
     report.set_lease_remaining_s(member.lease_expiry > now
                                      ? static_cast<std::uint32_t>((member.lease_expiry - now) / 1s)
                                      : 0);
+    report.set_has_short_leases(has_short_leases);
     report.set_has_successor(member.has_successor);
     report.set_retirement_mark(member.retirement_mark);
     report.set_retirement_wait_ms(member.retirement_mark != 0 ? get_wait_ms(now) : 0);
