@@ -131,8 +131,10 @@ NodeLayout describe_replica(const std::filesystem::path& root,
           .health_address = config.health_listen_address};
 }
 
+std::string format_supernode_name(std::size_t index) { return fmt::format("supernode-{}", index); }
+
 NodeLayout prepare_supernode(const Layout& layout, std::size_t index) {
-  const std::string name = fmt::format("supernode-{}", index);
+  const std::string name = format_supernode_name(index);
   const Address address = make_local_address(layout.replicas.back().address.port +
                                              directory::replica_port_count + index);
   const std::filesystem::path home = layout.directory / name;
@@ -159,6 +161,11 @@ Layout prepare_layout(const LayoutOptions& options) {
   }
   for (std::size_t index = 0; index < options.supernode_count; ++index) {
     layout.supernodes.push_back(prepare_supernode(layout, index));
+  }
+  for (std::size_t index = options.supernode_count; index < supernodes_max; ++index) {
+    if (const auto state = root / format_supernode_name(index) / "state"; exists(state)) {
+      layout.surplus_state_directories.push_back(state);
+    }
   }
   return layout;
 }

@@ -37,6 +37,8 @@ struct Layout {
   std::filesystem::path network_file;
   std::vector<NodeLayout> replicas;
   std::vector<NodeLayout> supernodes;
+  /// The state directories of an earlier run's supernodes that this run does not start.
+  std::vector<std::filesystem::path> surplus_state_directories;
 };
 
 /// Creates whichever files are missing. Throws InputError.

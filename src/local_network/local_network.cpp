@@ -10,8 +10,11 @@
 #include "config/network_file.hpp"
 #include "config/values.hpp"
 #include "directory/replica/health.hpp"
+#include "local_network/surplus_witnesses.hpp"
+#include "protocol/witness/constants.hpp"
 #include "runtime/clock.hpp"
 #include "runtime/log_output.hpp"
+#include "runtime/socket_transport.hpp"
 #include "status/status_query.hpp"
 
 namespace cedarline::local_network {
@@ -23,6 +26,10 @@ constexpr Duration exit_poll_interval = 100ms;
 /// All supernodes stop together, so there is none to hand over to.
 constexpr Duration supernode_stop_timeout = 500ms;
 constexpr Duration replica_stop_timeout = 4s;
+/// A replica's status of the witnesses is at most this old.
+constexpr Duration erasure_interval = 1s;
+/// From a replica's start until its status counts the absent members.
+constexpr Duration absence_detection_time = 6s;
 
 class StartCancelled : public std::exception {};
 
@@ -86,6 +93,7 @@ bool LocalNetwork::start_nodes() {
     for (const NodeLayout& supernode : layout_.supernodes) {
       supernodes_.emplace_back(supernode);
     }
+    report_erasures(erase_surplus_witnesses(layout_));
     if (!supernodes_.empty()) {
       wait_for_supernodes();
       wait_for_probe_call();
@@ -106,6 +114,28 @@ void LocalNetwork::wait_for_replicas() {
       health = directory::query_health(replica.health_address)
                    .value_or(directory::ReplicaHealth{.state = "no answer"});
     }
+  }
+}
+
+void LocalNetwork::report_erasures(const std::vector<Bytes>& notices) {
+  if (notices.empty()) {
+    return;
+  }
+  const overlay::NetworkConfig network = config::load_network_file(layout_.network_file);
+  runtime::EventLoop loop;
+  runtime::SocketTransport transport(loop, {.address = {layout_.replicas.front().address.ip, 0}});
+  const TimePoint detection_time = runtime::read_boot_clock() + absence_detection_time;
+  for (bool is_waiting = true; is_waiting;) {
+    for (const Bytes& notice : notices) {
+      for (const NodeLayout& replica : layout_.replicas) {
+        transport.send({replica.address}, notice);
+      }
+    }
+    pause_start(erasure_interval, "the rosters to do without an earlier run's supernodes");
+    const directory::WitnessStatus status = status::query_network_status(network).totals.witnesses;
+    const TimePoint now = runtime::read_boot_clock();
+    is_waiting = status.roster_count > 0 && now < detection_time + witness::witness_wait &&
+                 (now < detection_time || status.blocked_ppm > 0);
   }
 }
 

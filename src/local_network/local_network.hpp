@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "base/bytes.hpp"
 #include "local_network/layout.hpp"
 #include "runtime/process.hpp"
 #include "runtime/termination_signal.hpp"
@@ -36,6 +37,8 @@ class LocalNetwork {
 
  private:
   void wait_for_replicas();
+  /// Repeats `notices` until no roster waits for their members, or until that cannot be the cause.
+  void report_erasures(const std::vector<Bytes>& notices);
   void wait_for_supernodes();
   void wait_for_probe_call();
   /// Sleeps, and throws if the start cannot go on. `objective` names what is being waited for.

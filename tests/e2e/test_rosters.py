@@ -69,3 +69,13 @@ def test_coverage_outage_restore_and_loss_of_the_witnesses(tmp_path: Path) -> No
         assert json.loads(run_successfully(*command, "--accept-stale-rings"))["ok"]
         fourth.wait_for_event("signed_in")
         third.wait_for_event("superseded")
+
+
+def test_password_sign_in_works_after_a_run_with_more_supernodes(tmp_path: Path) -> None:
+    with Network(tmp_path, "--supernodes", SUPERNODE_COUNT) as network:
+        network.start_user("ann")
+        wait_for_coverage(network)
+    with Network(tmp_path) as network:
+        assert network.get_status()["witnesses"]["blocked_takeover_share"] == 0
+        start_takeover(network, "second").wait_for_event("signed_in")
+        wait_until(lambda: network.get_status()["witnesses"]["rosters"] == 0)

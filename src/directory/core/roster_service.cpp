@@ -472,6 +472,8 @@ std::optional<proto::RosterCommand> RosterService::find_roster_command(TimePoint
     }
     command.set_end_roster(true);
   } else if (list_own_ranges(monitors_, monitor, has_leases).empty() ||
+             witness::roster_size - monitor.count_members(&MemberState::is_erased) <
+                 witness::permit_quorum ||
              (are_short_leases_over && is_blocking(monitor) && monitor.has_stable_contact(now) &&
               monitor.has_late_quorum(can_acknowledge))) {
     command.set_start_retirement(true);
