@@ -1,7 +1,7 @@
 # Witnesses that lose their state block password sign-ins
 
-**Fixed for machines that keep their id, path and account** (`ErasedMemberTest`). **Open** for members that vanish without those:
-`RosterTest.ExpectedFailureUsersSignInWithinTenMinutesAfterElevenMembersVanish`.
+**Fixed for machines that keep their id, path and account** (`ErasedMemberTest`). [Short leases](../decisions/short-leases.md) bound the wait for up to 16 members
+that vanish without those (`LateRetirementTest`, `ShortLeaseTest`). **Open** for more: `RosterTest.ExpectedFailureUsersSignInWithinTenMinutesAfterSeventeenMembersVanish`.
 
 ## Problem
 
