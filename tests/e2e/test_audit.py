@@ -162,7 +162,7 @@ def test_checker_names_the_violated_rule(expected_rule: str | None, steps: list[
 @pytest.mark.parametrize("expected_rule, clock_loss_time, steps", [
     ("newest_login_wins", 15, make_retried_login("old", 9, LATE_GRANT)),
     (None, 15, make_retried_login("old", 9, UNKNOWN_ORDER)),
-    ("order_is_unknown_only_after_clock_loss", math.inf,
+    ("order_is_unknown_only_after_overlap_or_clock_loss", math.inf,
      make_retried_login("old", 9, UNKNOWN_ORDER)),
     ("newest_login_wins", 9.5, make_retried_login("old", 9, LATE_GRANT)),
     ("newest_login_wins", 15, [("old", LATE_GRANT)]),
@@ -173,6 +173,17 @@ def test_loss_of_all_clocks_excuses_only_the_refusal_of_a_pending_login(
     faults = [FaultPeriod("reboot", True, 9, 16, clock_loss_time)]
     assert list_violated_rules(steps, faults=faults) == (
         [f"single_session.{expected_rule}"] if expected_rule else [])
+
+
+@pytest.mark.parametrize("is_excused, command_time, fault_name", [
+    (True, 9.5, "reboot"), (False, 9, "reboot"), (True, 9, "delay_packets"),
+    (False, 15.2, "delay_packets")])
+def test_order_is_unknown_only_within_the_error_of_a_date(is_excused: bool, command_time: float,
+                                                          fault_name: str) -> None:
+    violated_rules = list_violated_rules(make_retried_login("old", command_time, UNKNOWN_ORDER),
+                                         faults=[FaultPeriod(fault_name, True, 4, 16)])
+    rule = "single_session.order_is_unknown_only_after_overlap_or_clock_loss"
+    assert (rule not in violated_rules) == is_excused
 
 
 @pytest.mark.parametrize("expected_rule, call_end_time, session_end_time, faults, steps", [

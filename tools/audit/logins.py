@@ -85,14 +85,29 @@ def check_refusal(login: Login, logins: list[Login], verdict: Verdict) -> None:
                            and not rival.is_older_than(login) for rival in logins), login)
 
 
+def may_overlap(record: Record, login: Login, rival: Login) -> bool:
+    """Return whether the errors of the two logins' dates can have spanned their interval."""
+    if not login.is_older_than(rival) and not rival.is_older_than(login):
+        return True
+    return abs(login.request.send_time - rival.request.send_time) < REPLY_DEADLINE and any(
+        fault.name == "delay_packets" and fault.start_time < login.result_time
+        and min(login.request.send_time, rival.request.send_time) < fault.end_time
+        for fault in record.faults)
+
+
 def check_unknown_order(record: Record, login: Login, logins: list[Login],
                         verdict: Verdict) -> None:
-    """The order is unknown only if no replica's clock spans both logins and the refusal."""
-    verdict.check_rule("single_session.order_is_unknown_only_after_clock_loss",
-                       any(rival is not login and max(rival.request.send_time,
-                                                      login.request.send_time) < fault.end_time
-                           and fault.clock_loss_time < login.result_time
-                           for rival in logins for fault in record.faults), login)
+    """The order is unknown only if the dates overlap, or no replica's clock spans both logins and
+    the refusal."""
+    rivals = [rival for rival in logins if rival is not login]
+    is_overlapping = any(may_overlap(record, login, rival) for rival in rivals
+                         if rival.request.send_time < login.result_time
+                         and rival.request.outcome not in CREDENTIAL_ERRORS)
+    has_lost_clock = any(max(rival.request.send_time, login.request.send_time) < fault.end_time
+                         and fault.clock_loss_time < login.result_time
+                         for rival in rivals for fault in record.faults)
+    verdict.check_rule("single_session.order_is_unknown_only_after_overlap_or_clock_loss",
+                       is_overlapping or has_lost_clock, login)
 
 
 def check_logins(record: Record, verdict: Verdict) -> None:
