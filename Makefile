@@ -11,7 +11,7 @@ END_TO_END_RESULTS := build/end-to-end-test.xml
 RESULTS := $(UNIT_RESULTS) $(SIMULATION_RESULTS) $(END_TO_END_RESULTS)
 # These are CPU-bound and run in virtual time. They would delay tests with real-time deadlines.
 SIMULATION_TESTS := tests/models \
-  $(patsubst %,tests/e2e/test_%.py,mutants run_batch scenario_keys simulate)
+  $(patsubst %,tests/e2e/test_%.py,hostile_schedules mutants run_batch scenario_keys simulate)
 
 .PHONY: all demo install package bench test unit-test end-to-end-test audit sanitize fuzz lint format clean
 .PHONY: simulation-test tidy packages test-packages configure test-programs
