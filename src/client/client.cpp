@@ -26,12 +26,14 @@ Reply Client::execute_command(Command command) {
 }
 
 void Client::submit_command(Command command, std::function<void(const Reply&)> on_reply) {
-  runner_->post_command(std::move(command),
-                        [this, on_reply = std::move(on_reply)](const Reply& reply) {
-                          if (on_reply) {
-                            runner_->post_handler([on_reply, reply] { on_reply(reply); });
-                          }
-                        });
+  // Only the handler thread may destroy its captures, whose destructors may call the client.
+  const auto handler = std::make_shared<std::function<void(const Reply&)>>(std::move(on_reply));
+  runner_->post_command(std::move(command), [this, handler](const Reply& reply) {
+    if (*handler) {
+      runner_->post_handler(
+          [on_reply = std::exchange(*handler, nullptr), reply] { on_reply(reply); });
+    }
+  });
 }
 
 void Client::send_audio_frame(CallId call_id, std::span<const std::uint8_t> frame) {

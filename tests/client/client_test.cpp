@@ -56,6 +56,24 @@ TEST_F(ClientTest, ServesManyThreadsAndBlockingCallsFromHandlers) {
   EXPECT_EQ(last_reply.get_future().wait_for(60s), std::future_status::ready);
 }
 
+TEST_F(ClientTest, CapturesOfAReplyHandlerAreDestroyedOnTheHandlerThread) {
+  Client client(options);
+  for (int index = 0; index < 2000; ++index) {
+    std::thread::id handler_thread;
+    std::promise<std::thread::id> destroying_thread;
+    std::future<std::thread::id> future = destroying_thread.get_future();
+    std::shared_ptr<void> capture(nullptr, [promise = std::move(destroying_thread)](void*) mutable {
+      promise.set_value(std::this_thread::get_id());
+    });
+    client.submit_command({.kind = CommandKind::list_contacts},
+                          [&, capture = std::move(capture)](const Reply&) {
+                            handler_thread = std::this_thread::get_id();
+                          });
+    future.wait();
+    ASSERT_EQ(future.get(), handler_thread);
+  }
+}
+
 TEST_F(ClientTest, PcmFramesNeedTheirOptionAndExcludeOtherAudio) {
   std::array<std::int16_t, 320> samples{1};
   EXPECT_THROW(Client(options).send_pcm_frame(CallId{1}, samples), std::logic_error);
