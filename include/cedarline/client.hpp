@@ -11,6 +11,10 @@
 
 namespace cedarline {
 
+namespace client {
+class AutomaticSignIn;
+}  // namespace client
+
 /// The built-in voice: Opus with a jitter buffer, loss concealment and echo cancellation. With no
 /// source it sends silence.
 struct AudioOptions {
@@ -228,6 +232,7 @@ class Client {
   bool receive_pcm_frame(CallId call_id, std::span<std::int16_t> samples_to_play);
 
  private:
+  friend class client::AutomaticSignIn;
   class Runner;
   std::unique_ptr<Runner> runner_;
 };

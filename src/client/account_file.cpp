@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include "base/constants.hpp"
+#include "base/retry_after.hpp"
+#include "client/runner.hpp"
 #include "config/toml_reader.hpp"
 #include "config/values.hpp"
 #include "crypto/secure_random.hpp"
@@ -16,11 +18,17 @@ namespace {
 constexpr Duration status_poll_interval = 20ms;
 constexpr Duration retry_delay_min = 200ms;
 
-std::optional<Error> create_and_sign_in(Client& client, const Account& account) {
-  const std::optional<Error> error = client.create_account(account.user, account.password).error;
-  return error && error->code != ErrorCode::account_exists
-             ? error
-             : client.sign_in(account.user, account.password).error;
+std::optional<Error> create_and_sign_in(Client& client, const Account& account,
+                                        const AutomaticSignIn& sign_in,
+                                        const std::function<void(const Error&)>& report_refusal) {
+  std::optional<Error> error = client.create_account(account.user, account.password).error;
+  if (!error || error->code == ErrorCode::account_exists) {
+    return sign_in.try_sign_in(client, account);
+  }
+  if (report_refusal) {
+    report_refusal(add_missing_retry_after(CommandKind::sign_in, *error));
+  }
+  return error;
 }
 
 }  // namespace
@@ -35,7 +43,9 @@ bool is_final_refusal(ErrorCode code, Duration attempt_duration) {
 
 bool is_takeover(const Event& event) {
   return event.kind == EventKind::superseded ||
-         (event.kind == EventKind::sign_in_refused && event.error.code == ErrorCode::superseded);
+         (event.kind == EventKind::sign_in_refused &&
+          (event.error.code == ErrorCode::superseded ||
+           event.error.code == ErrorCode::login_order_unknown));
 }
 
 void check_password_file_mode(const std::filesystem::path& path) {
@@ -69,8 +79,15 @@ void generate_account_file(const std::filesystem::path& path, std::string_view u
   }
 }
 
+std::optional<Error> AutomaticSignIn::try_sign_in(Client& client, const Account& account) const {
+  client.runner_->backdate_sign_ins(command_time_);
+  return client.sign_in(account.user, account.password).error;
+}
+
 void establish_session(Client& client, const Account& account,
-                       const std::function<bool(Duration)>& sleep_for) {
+                       const std::function<bool(Duration)>& sleep_for,
+                       const std::function<void(const Error&)>& report_refusal) {
+  const AutomaticSignIn sign_in;
   Duration delay{};
   while (sleep_for(delay)) {
     const TimePoint start_time = runtime::read_boot_clock();
@@ -84,7 +101,7 @@ void establish_session(Client& client, const Account& account,
     }
     // The caller may stop because of what has just ended the session.
     const std::optional<Error> error =
-        sleep_for({}) ? create_and_sign_in(client, account) : std::nullopt;
+        sleep_for({}) ? create_and_sign_in(client, account, sign_in, report_refusal) : std::nullopt;
     if (!error) {
       return;
     }

@@ -3,6 +3,7 @@
 
 #include "base/time.hpp"
 #include "cedarline/client.hpp"
+#include "runtime/clock.hpp"
 
 namespace cedarline::client {
 
@@ -13,7 +14,7 @@ struct Account {
 
 /// Whether a sign-in that has failed after `attempt_duration` would fail again.
 bool is_final_refusal(ErrorCode code, Duration attempt_duration);
-/// Whether another login or the operator has ended the session.
+/// Whether another login, which may be newer, or the operator has ended or refused the session.
 bool is_takeover(const Event& event);
 
 /// Throws InputError if users other than the file's owner and group can read it.
@@ -25,9 +26,21 @@ Account load_account_file(const std::filesystem::path& path);
 /// `user_prefix`.
 void generate_account_file(const std::filesystem::path& path, std::string_view user_prefix);
 
+/// The one login that a program gives by itself when it lacks a session. Each attempt counts as
+/// given when this was constructed, so none displaces a login that the user has made since.
+class AutomaticSignIn {
+ public:
+  std::optional<Error> try_sign_in(Client& client, const Account& account) const;
+
+ private:
+  TimePoint command_time_ = runtime::read_boot_clock();
+};
+
 /// Blocks until `client` is signed in as `account`, which it creates if necessary. `sleep_for`
-/// waits between attempts, and returns false to cancel. Throws InputError after a final refusal.
+/// waits between attempts, and returns false to cancel. `report_refusal` takes the refusals of the
+/// creation, which raise no event. Throws InputError after a final refusal.
 void establish_session(Client& client, const Account& account,
-                       const std::function<bool(Duration)>& sleep_for);
+                       const std::function<bool(Duration)>& sleep_for,
+                       const std::function<void(const Error&)>& report_refusal = {});
 
 }  // namespace cedarline::client

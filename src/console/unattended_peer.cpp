@@ -1,7 +1,11 @@
 #include <atomic>
 #include <future>
 
+#include <absl/cleanup/cleanup.h>
+
+#include "base/retry_after.hpp"
 #include "client/account_file.hpp"
+#include "client/session_marker.hpp"
 #include "console/consoles.hpp"
 
 namespace cedarline::console {
@@ -23,12 +27,37 @@ void wait_for_earlier_handlers(Client& client) {
 bool run_unattended_peer(ClientOptions options, const std::filesystem::path& account_file,
                          const runtime::TerminationSignal& signal) {
   const client::Account account = client::load_account_file(account_file);
+  const auto print_event = std::move(options.on_event);
+  const auto print_refusal = [&](const Error& error) {
+    print_event({.kind = EventKind::sign_in_refused,
+                 .time = runtime::read_boot_clock().time_since_epoch(),
+                 .user = account.user,
+                 .error = error});
+  };
+  const client::SessionMarker marker(options.state_directory);
+  if (marker.has_unhandled_takeover()) {
+    print_refusal({ErrorCode::superseded, "another login or the operator has ended the session",
+                   to_milliseconds(default_retry_after)});
+    marker.acknowledge_takeover();
+    return false;
+  }
   std::atomic<bool> is_superseded = false;
-  options.on_event = [&, print_event = std::move(options.on_event)](const Event& event) {
+  options.on_event = [&, print_warning = options.on_warning](const Event& event) {
+    try {
+      marker.handle_event(event);
+    } catch (const std::system_error& error) {
+      print_warning(error.what());
+    }
     if (client::is_takeover(event) && event.user == account.user) {
       is_superseded = true;
     }
     print_event(event);
+  };
+  // It runs after the client's last event.
+  const absl::Cleanup acknowledge_takeover = [&] {
+    if (is_superseded) {
+      marker.acknowledge_takeover();
+    }
   };
   Client client(std::move(options));
   // Two machines with one account would otherwise displace each other without end.
@@ -40,7 +69,7 @@ bool run_unattended_peer(ClientOptions options, const std::filesystem::path& acc
     return !is_superseded;
   };
   for (Duration delay{}; sleep_unless_superseded(delay); delay = session_check_interval) {
-    client::establish_session(client, account, sleep_unless_superseded);
+    client::establish_session(client, account, sleep_unless_superseded, print_refusal);
   }
   return !is_superseded;
 }

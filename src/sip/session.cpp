@@ -35,6 +35,7 @@ Session::Session(const GatewayConfig& config, const client::Account& account, Si
       sign_in_slots_(sign_in_slots),
       callbacks_(std::move(callbacks)),
       takeover_file_(config.state_directory / (account.user + ".superseded")),
+      state_directory_(config.state_directory / (account.user + ".state")),
       state_(std::filesystem::exists(takeover_file_) ? State::superseded : State::starting),
       thread_([this] { run_thread(); }) {}
 
@@ -63,6 +64,7 @@ Session::State Session::get_state() {
 
 void Session::clear_takeover() {
   std::error_code error;
+  marker_.acknowledge_takeover();
   std::filesystem::remove(takeover_file_, error);
   has_unrecorded_takeover_ = false;
   changed_.notify_all();
@@ -103,6 +105,7 @@ void Session::run_thread() {
   std::unique_lock lock(mutex_);
   while (!should_exit_) {
     if (state_ == State::superseded) {
+      sign_in_.reset();
       changed_.wait_for(lock, session_check_interval);
       if (std::error_code error;
           !has_unrecorded_takeover_ && !std::filesystem::exists(takeover_file_, error) && !error) {
@@ -117,8 +120,12 @@ void Session::run_thread() {
     }
     lock.unlock();
     try {
-      Client client(create_client_options());
-      maintain_session(client);
+      if (marker_.has_unhandled_takeover()) {
+        record_takeover();
+      } else {
+        Client client(create_client_options());
+        maintain_session(client);
+      }
     } catch (const std::exception& error) {
       log_message(account_.user, fmt::format("cannot start: {}", error.what()));
       set_state(State::refused);
@@ -130,7 +137,7 @@ void Session::run_thread() {
 
 ClientOptions Session::create_client_options() {
   return {.network_file = config_.network_file,
-          .state_directory = config_.state_directory / (account_.user + ".state"),
+          .state_directory = state_directory_,
           .supernode = {.mode = SupernodeMode::never},
           .allows_direct_media = !config_.is_relay_only,
           .on_event = [this](const Event& event) { handle_event(event); },
@@ -161,7 +168,10 @@ void Session::maintain_session(Client& client) {
     const Status status = get_ordered_status(client);
     if (status.user != account_.user) {
       delay = try_sign_in(client);
-    } else if (status.is_callable) {
+      continue;
+    }
+    sign_in_.reset();
+    if (status.is_callable) {
       set_state(State::callable);
       delay = session_check_interval;
     } else {
@@ -173,11 +183,14 @@ void Session::maintain_session(Client& client) {
 }
 
 Duration Session::try_sign_in(Client& client) {
+  if (!sign_in_) {
+    sign_in_.emplace();
+  }
   if (!sleep_while_active({}) || !sign_in_slots_.try_acquire()) {
     return start_poll_interval;
   }
   const TimePoint start_time = runtime::read_boot_clock();
-  const std::optional<Error> error = client.sign_in(account_.user, account_.password).error;
+  const std::optional<Error> error = sign_in_->try_sign_in(client, account_);
   sign_in_slots_.release();
   if (!error) {
     return {};
@@ -191,19 +204,29 @@ Duration Session::try_sign_in(Client& client) {
   return std::max<Duration>(error->retry_after, session_check_interval);
 }
 
+void Session::record_takeover() {
+  log_message(account_.user,
+              fmt::format("another login or the operator has ended the session; delete {} to "
+                          "sign in again",
+                          takeover_file_.string()));
+  try {
+    runtime::write_file_atomically(takeover_file_, "");
+    marker_.acknowledge_takeover();
+  } catch (const std::system_error& error) {
+    log_message(account_.user, error.what());
+    has_unrecorded_takeover_ = true;
+  }
+  set_state(State::superseded);
+}
+
 void Session::handle_event(const Event& event) {
+  try {
+    marker_.handle_event(event);
+  } catch (const std::system_error& error) {
+    log_message(account_.user, error.what());
+  }
   if (client::is_takeover(event)) {
-    log_message(account_.user,
-                fmt::format("another login or the operator has ended the session; delete {} to "
-                            "sign in again",
-                            takeover_file_.string()));
-    try {
-      runtime::write_file_atomically(takeover_file_, "");
-    } catch (const std::system_error& error) {
-      log_message(account_.user, error.what());
-      has_unrecorded_takeover_ = true;
-    }
-    set_state(State::superseded);
+    record_takeover();
   }
   // The gateway has no use for presence, which can come in thousands of events.
   if (event.kind != EventKind::presence_changed) {

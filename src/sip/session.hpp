@@ -5,6 +5,7 @@
 #include <semaphore>
 #include <thread>
 
+#include "client/session_marker.hpp"
 #include "sip/media_stream.hpp"
 #include "sip/sip_stack.hpp"
 
@@ -52,6 +53,7 @@ class Session {
   /// Returns the delay until the next check of the session.
   Duration try_sign_in(Client& client);
   void handle_event(const Event& event);
+  void record_takeover();
   void set_state(State state);
   /// Returns false, early, once the session is inactive or superseded.
   bool sleep_while_active(Duration duration);
@@ -63,6 +65,10 @@ class Session {
   SignInSlots& sign_in_slots_;
   const Callbacks callbacks_;
   const std::filesystem::path takeover_file_;
+  const std::filesystem::path state_directory_;
+  const client::SessionMarker marker_{state_directory_};
+  /// Until it is granted or superseded, also while the session is inactive. Only `thread_` uses it.
+  std::optional<client::AutomaticSignIn> sign_in_;
 
   std::mutex mutex_;
   std::condition_variable changed_;

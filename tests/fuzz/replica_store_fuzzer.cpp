@@ -20,7 +20,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   }
   const directory::ReplicatedState state(TimePoint(1000s), store, 0, 3);
   state.get_accounts().find_account(UserId{});
-  state.get_login_times().find_date(UserId{});
+  state.get_login_times().find_login(UserId{});
   SeededRandom random(1);
   state.get_pool().sample_supernodes(random);
   return 0;

@@ -22,49 +22,55 @@ bool is_within_drift(Duration age, Duration time, Duration stored_time) {
 
 }  // namespace
 
-tl::expected<LogDate, ErrorCode> date_command(const LogDate& now, Duration log_delay,
-                                              const proto::ChallengeRequest& request,
-                                              const std::optional<StoredLogin>& stored) {
+tl::expected<CommandDate, ErrorCode> date_command(const LogDate& arrival, Duration skew,
+                                                  const proto::ChallengeRequest& request,
+                                                  const std::optional<StoredLogin>& stored) {
   const std::chrono::milliseconds age(std::min(request.command_age_ms(), command_age_ms_max));
-  // Only the device knows the order of two commands that it was given together. Dating the second
-  // just after the first adds no error.
-  const Duration time_min = request.preceding_clock_era() == now.era
-                                ? std::min(Duration(request.preceding_time_ns()), now.time) + 1ns
-                                : Duration::min();
-  LogDate date{now.era, std::max(now.time - log_delay - age, time_min)};
-  const Duration earlier_time(request.command_time_ns());
-  if (request.clock_era() == now.era) {
-    date.time = std::min(date.time, earlier_time);
+  const Duration measured_time = arrival.time + skew - age;
+  // Only the device knows the order of two commands that it was given together.
+  const bool has_preceding = request.preceding_clock_era() == arrival.era;
+  const Duration preceding_time =
+      std::min(Duration(request.preceding_time_ns()), arrival.time + clock_lead_max);
+  const Duration time =
+      has_preceding ? std::max(measured_time, preceding_time + 1ns) : measured_time;
+  CommandDate date{.latest = {arrival.era, time}, .clock_error = 2 * skew + time - measured_time};
+  // Sums with a forged time must not overflow.
+  const Duration earlier_time = std::max(Duration(request.command_time_ns()), Duration::min() / 4);
+  if (request.clock_era() == arrival.era) {
+    date.latest.time = std::min(time, earlier_time);
   }
-  if (!stored || stored->date.time > now.time + clock_lead_max) {
+  if (!stored || stored->date.time > arrival.time + clock_lead_max ||
+      (has_preceding && stored->date == LogDate{arrival.era, preceding_time})) {
     return date;
   }
+  const auto [stored_era, stored_time] = stored->date;
+  const auto refuse_command = [&](Duration latest_time, bool is_comparable) {
+    const bool is_older = is_comparable && latest_time < stored_time - stored->error &&
+                          !is_within_drift(age, latest_time, stored_time);
+    return tl::unexpected(is_older ? ErrorCode::superseded : ErrorCode::login_order_unknown);
+  };
   // Time is only ever missing between two eras. So a time that is later than one of an earlier era
   // proves the order, and a time that is earlier proves nothing.
-  const auto [stored_era, stored_time] = stored->date;
   const bool is_renewal = request.clock_era() != 0;
-  if (is_renewal && request.clock_era() <= stored_era && earlier_time < stored_time) {
-    return tl::unexpected(is_within_drift(age, earlier_time, stored_time)
-                              ? ErrorCode::login_order_unknown
-                              : ErrorCode::superseded);
+  if (is_renewal && request.clock_era() < arrival.era && request.clock_era() <= stored_era &&
+      earlier_time < stored_time) {
+    return refuse_command(earlier_time, /*is_comparable=*/true);
   }
-  const Duration missed_time = stored->missed_time.value_or(0s);
-  if (is_within_drift(age, date.time + missed_time, stored_time)) {
+  const Duration latest_time = date.latest.time + stored->missed_time.value_or(0s);
+  if (is_within_drift(age, latest_time, stored_time)) {
     return tl::unexpected(ErrorCode::login_order_unknown);
   }
-  // For a first challenge, the log's delay covers the lag of this replica's clock, so a command
-  // that follows a grant is never refused. A renewal loses a tie, or two logins could displace each
-  // other for ever.
-  const bool is_newer = is_renewal
-                            ? is_dated_after(date, *stored)
-                            : std::max(now.time - age, time_min) + missed_time >= stored_time;
-  const bool was_dated_newer = is_renewal && request.clock_era() >= stored_era &&
-                               request.clock_era() < now.era && earlier_time > stored_time;
-  if (is_newer || was_dated_newer) {
+  if (is_renewal && request.clock_era() >= stored_era && request.clock_era() < arrival.era &&
+      earlier_time > stored_time &&
+      earlier_time >= stored_time - login_order_resolution + request.date_error_ms() * 1ms) {
     return date;
   }
-  return tl::unexpected(stored->missed_time ? ErrorCode::superseded
-                                            : ErrorCode::login_order_unknown);
+  // A renewal loses a tie, or two logins could displace each other for ever.
+  if (latest_time < stored_time || (is_renewal && latest_time == stored_time)) {
+    return refuse_command(latest_time, stored->missed_time.has_value());
+  }
+  date.error_max = latest_time - stored_time + login_order_resolution;
+  return date;
 }
 
 }  // namespace cedarline::directory

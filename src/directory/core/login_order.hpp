@@ -1,5 +1,6 @@
-// Decides whether a sign_in command is newer than the stored login. models/logins.pml has the
-// rules.
+// Decides whether a sign_in command is newer than the stored login. A command's date is an
+// interval, which is given as its latest time and its error. models/login_intervals.pml has the
+// rule for two intervals, and models/logins.pml those for retries and eras.
 #pragma once
 
 #include <tl/expected.hpp>
@@ -8,29 +9,30 @@
 
 namespace cedarline::directory {
 
+/// A login never displaces one whose command is later by more than this, apart from clock drift.
+/// Without it, the jitter of one reply could refuse a login that follows another's grant.
+inline constexpr Duration login_order_resolution = 250ms;
+
 struct StoredLogin {
   LogDate date;
   /// What the log clock has missed since the era of `date`, if that is known.
   std::optional<Duration> missed_time;
+  Duration error{};
 };
 
-/// Returns the latest date at which the user can have given the command, if that is provably after
-/// `stored`. The error is `superseded` if it is provably before, or else `login_order_unknown`. The
-/// request arrived `log_delay` before `now`.
-tl::expected<LogDate, ErrorCode> date_command(const LogDate& now, Duration log_delay,
-                                              const proto::ChallengeRequest& request,
-                                              const std::optional<StoredLogin>& stored);
+struct CommandDate {
+  LogDate latest;
+  /// The error of `latest`, apart from the transit of the request, which the device measures.
+  Duration clock_error{};
+  /// The command is proven newer than the stored login only if its whole error is at most this.
+  std::optional<Duration> error_max;
+};
 
-inline bool is_dated_after(const LogDate& date, const StoredLogin& stored) {
-  return date.time + stored.missed_time.value_or(0s) > stored.date.time;
-}
-
-/// Whether the command that date_command has dated at `date` may yet have preceded `stored`.
-inline bool has_uncertain_order(const LogDate& date, const proto::ChallengeRequest& request,
-                                const StoredLogin& stored) {
-  return request.date_error_ms() != 0 &&
-         date.time + stored.missed_time.value_or(0s) - request.date_error_ms() * 1ms <
-             stored.date.time;
-}
+/// The error is `superseded` if the command is provably before `stored`, and `login_order_unknown`
+/// if it cannot be proven after it. The request arrived at `arrival`, on a clock that leads or lags
+/// the leader's by up to `skew`.
+tl::expected<CommandDate, ErrorCode> date_command(const LogDate& arrival, Duration skew,
+                                                  const proto::ChallengeRequest& request,
+                                                  const std::optional<StoredLogin>& stored);
 
 }  // namespace cedarline::directory

@@ -40,11 +40,6 @@ class LoginTimes {
 
   void erase_date(UserId user) { store_.erase_value(encode_key(user)); }
 
-  std::optional<LogDate> find_date(UserId user) const {
-    const auto login = find_login(user);
-    return login ? std::optional(login->date) : std::nullopt;
-  }
-
   /// Returns 0 if it is not known.
   std::uint64_t find_installation_id(UserId user) const {
     return find_login(user).value_or(Login()).installation_id;

@@ -16,6 +16,8 @@ namespace {
 constexpr Duration notice_wait_max = 1s;
 /// An acknowledgement may arrive at any front end.
 constexpr Duration notice_poll_interval = 10ms;
+/// Above the error of any date that an attempt can get.
+constexpr Duration date_error_max = 16s;
 
 std::optional<proto::Command> build_migration(const crypto::Suite& suite, UserId user,
                                               const PasswordVerifier& verifier,
@@ -38,6 +40,20 @@ bool is_replacement(const ReplicatedState& state, const SignInCommand& resume) {
   const SessionRow* row = state.get_sessions().find_row(resume.user);
   return row != nullptr && row->owner_id == resume.owner_id &&
          row->resume_counter < resume.condition && row->epoch != resume.certificate->login_epoch;
+}
+
+/// Returns whether `verifier` is that of a token which `device` has presented. The result tells a
+/// guesser nothing of the password.
+bool is_token_login(const ServiceContext& context, const CredentialId& device,
+                    const PasswordVerifier& verifier) {
+  const auto lock = context.state.lock_for_reading();
+  const auto account = context.state.get_accounts().find_account(device.user);
+  if (!account) {
+    return false;
+  }
+  const PasswordVerifier expected =
+      select_verifier(*account, device.id, context.host.read_unix_time());
+  return expected != account->password_verifier && crypto::are_secrets_equal(expected, verifier);
 }
 
 void describe_chosen_presence(const ReplicatedState& state, const SessionRow& row,
@@ -246,14 +262,15 @@ bool SignInService::handle_password_sign_in(TimePoint now, const Requester& requ
     return true;
   }
   const std::uint32_t ip = requester.source.address.ip;
-  if (const auto retry_after = guess_limiter_.find_retry_after(now, device.user, ip)) {
+  const PasswordVerifier verifier = derive_password_verifier(context_.suite, *proof);
+  if (const auto retry_after = guess_limiter_.find_retry_after(now, device.user, ip);
+      retry_after && !is_token_login(context_, device, verifier)) {
     context_.sender.send_failure(requester, {ErrorCode::rate_limited, *retry_after});
     return true;
   }
   const std::uint32_t generation = request.challenge().generation();
   const LogDate date{static_cast<ClockEra>(request.challenge().clock_era()),
                      Duration(request.challenge().command_time_ns())};
-  const PasswordVerifier verifier = derive_password_verifier(context_.suite, *proof);
   const auto matches_tag = [&](bool flag) {
     return crypto::are_secrets_equal(
         context_.authority.derive_challenge_tag(*requester.generation, device, epoch_floor,
@@ -287,6 +304,8 @@ bool SignInService::handle_password_sign_in(TimePoint now, const Requester& requ
                    .session_id = context_.authority.derive_session_id(owner_id, 0, *keys),
                    .condition = generation,
                    .command_date = date,
+                   .date_error_ms = static_cast<std::uint16_t>(
+                       std::min<std::int64_t>(request.date_error_ms(), date_error_max / 1ms)),
                    .has_blocked_users = has_blocked_users,
                    .certificate = {{.installation_id = request.installation_id()}}},
                   *device_key, device.id,
@@ -333,13 +352,17 @@ void SignInService::answer_challenge_request(TimePoint now, const PendingAccount
       context_.authority.derive_owner_id(device.id, pending.challenge_request.resume_token());
   // This sign-in has committed, its grant was lost, and a key rotation has voided its challenge.
   const bool is_owner = row != nullptr && row->owner_id == owner_id;
+  const std::uint64_t installation_id = pending.challenge_request.installation_id();
   std::optional<StoredLogin> stored;
-  if (const auto stored_date =
-          is_owner ? std::nullopt : context_.state.get_login_times().find_date(device.user)) {
-    stored = {*stored_date, context_.state.get_clock().find_missed_time(stored_date->era)};
+  if (const auto login = context_.state.get_login_times().find_login(device.user);
+      login && !is_owner && (installation_id == 0 || installation_id != login->installation_id)) {
+    stored = {login->date, context_.state.get_clock().find_missed_time(login->date.era),
+              login->date_error_ms * 1ms};
   }
-  const auto date =
-      date_command(*exact_now, now - pending.arrival_time, pending.challenge_request, stored);
+  const Duration hold_time = now - pending.arrival_time;
+  const auto date = date_command({exact_now->era, exact_now->time - hold_time},
+                                 std::min(hold_time, context_.proposer.get_clock_skew_max()),
+                                 pending.challenge_request, stored);
   if (!date) {
     context_.sender.send_failure(pending.requester, {date.error()});
     return;
@@ -347,7 +370,7 @@ void SignInService::answer_challenge_request(TimePoint now, const PendingAccount
   const std::uint32_t generation = row != nullptr ? row->generation : 0;
   const std::uint32_t epoch_floor = context_.state.get_epoch_floor();
   const ChallengeTag tag = context_.authority.derive_challenge_tag(
-      *pending.requester.generation, device, epoch_floor, generation, *date,
+      *pending.requester.generation, device, epoch_floor, generation, date->latest,
       select_verifier(account, device.id, context_.host.read_unix_time()),
       !account.blocked.empty());
   const AdmissionToken token = context_.admission.issue_continuation_token(now, device.id);
@@ -358,15 +381,15 @@ void SignInService::answer_challenge_request(TimePoint now, const PendingAccount
   response.mutable_challenge()->set_tag(tag.data(), tag.size());
   response.mutable_challenge()->set_admission_token(&token, sizeof(token));
   response.set_login_tag(to_underlying(derive_login_tag(owner_id)));
-  // A first challenge also passes if only its wait makes it newer than `stored`. That wait is then
-  // an error of the order, so the client must count it, and fetch another challenge if it is long.
-  if (!stored || is_dated_after(*date, *stored)) {
-    response.mutable_challenge()->set_hold_ms((now - pending.arrival_time) / 1ms);
+  response.mutable_challenge()->set_hold_ms(hold_time / 1ms);
+  response.mutable_challenge()->set_clock_era(date->latest.era);
+  response.mutable_challenge()->set_command_time_ns(date->latest.time.count());
+  // The request's age is rounded down.
+  response.mutable_challenge()->set_clock_error_ms(
+      std::min(date->clock_error, date_error_max) / 1ms + 2);
+  if (date->error_max && *date->error_max < date_error_max) {
+    response.mutable_challenge()->set_date_error_max_ms(*date->error_max / 1ms);
   }
-  response.mutable_challenge()->set_clock_era(date->era);
-  response.mutable_challenge()->set_command_time_ns(date->time.count());
-  response.mutable_challenge()->set_has_uncertain_order(
-      stored && has_uncertain_order(*date, pending.challenge_request, *stored));
   const LocationHint hint =
       encode_hint(context_.state.get_pool().sample_supernodes(context_.sampling_random));
   response.mutable_challenge()->set_supernodes(hint.data(), hint.size());

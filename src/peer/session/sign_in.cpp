@@ -35,9 +35,6 @@ constexpr Duration probe_rtt_lifetime = 500ms;
 /// A challenge dates the command to within its round trip, less its wait for the log. After a
 /// longer one, which may have included a pause of either end, the sign-in fetches a second.
 constexpr Duration date_error_target = 900ms;
-/// While another login lies within that error, it fetches up to this many more, in case a delay
-/// ends.
-constexpr int uncertain_challenge_count_max = 8;
 /// An older grant, as after a suspend, is validated: a newer login may have followed it, and the
 /// supernodes may have lost that notice before this session's first attachment.
 constexpr Duration unvalidated_grant_age_max = 3s;
@@ -115,19 +112,23 @@ void SignIn::start_password_sign_in(TimePoint now, CommandId id, const Command& 
   } else {
     cancel_sign_in(now);
   }
-  progress_ = std::make_shared<Progress>(
-      Progress{.user_name = command.user,
-               .key = derive_request_key(context_, key_seed),
-               .key_seed = key_seed,
-               .installation_id = device_store_.load_installation_id(
-                   wire::Reader(context_.keys.signing.public_key).read<std::uint64_t>()),
-               .command = id,
-               .token = token,
-               .command_time = now - context_.command_queue_delay,
-               .login_tag = login_tag});
-  // A date precedes the proof that carries it.
-  sent_dates_.erase_if(
-      [&](const SentDate& date) { return date.send_time < progress_->command_time; });
+  progress_ = std::make_shared<Progress>(Progress{
+      .user_name = command.user,
+      .key = derive_request_key(context_, key_seed),
+      .key_seed = key_seed,
+      .installation_id = device_store_.load_installation_id(
+          wire::Reader(context_.keys.signing.public_key).read<std::uint64_t>()),
+      .command = id,
+      .token = token,
+      .command_time = std::min(now - context_.command_queue_delay, context_.sign_in_time_max),
+      .login_tag = login_tag});
+  if (context_.sign_in_time_max != no_deadline) {
+    progress_->challenge_request.set_installation_id(progress_->installation_id);
+  }
+  // A date precedes the proof that carries it, and no challenge takes longer than an attempt.
+  sent_dates_.erase_if([&](const SentDate& date) {
+    return date.send_time + command_timeout < progress_->command_time;
+  });
   if (const auto date = std::ranges::find(*sent_dates_, command.user, &SentDate::user_name);
       date != sent_dates_->end()) {
     progress_->challenge_request.set_preceding_clock_era(date->era_and_time_ns.first);
@@ -438,6 +439,7 @@ void SignIn::send_password_step(TimePoint now) {
           hash_state_location(context_.state_store, crypto::derive_user_id(progress_->user_name)));
     }
     *request.mutable_sign_in()->mutable_challenge() = *progress_->challenge;
+    request.mutable_sign_in()->set_date_error_ms(progress_->challenge_request.date_error_ms());
     record_sent_date(now);
     const auto nearest_index = std::exchange(progress_->nearest_replica_index, std::nullopt);
     send_request(now, {.plaintext = wire::serialize_message(request),
@@ -563,14 +565,21 @@ std::optional<ErrorCode> SignIn::accept_challenge(TimePoint now, const Directory
   next_request.set_command_time_ns(progress_->challenge->command_time_ns());
   const Duration transit_time =
       std::max<Duration>(answer.round_trip - progress_->challenge->hold_ms() * 1ms, {});
-  const Duration date_error =
-      is_first_date ? transit_time
-                    : std::min<Duration>(transit_time, next_request.date_error_ms() * 1ms);
-  next_request.set_date_error_ms(date_error > date_error_target ? date_error / 1ms : 0);
-  if (date_error > date_error_target &&
-      (is_first_date || (progress_->challenge->has_uncertain_order() &&
-                         progress_->uncertain_challenge_count++ < uncertain_challenge_count_max))) {
+  std::int64_t date_error_ms = std::chrono::ceil<std::chrono::milliseconds>(transit_time).count() +
+                               progress_->challenge->clock_error_ms();
+  if (is_first_date) {
+    progress_->has_narrowed_date = false;
+  } else {
+    date_error_ms = std::min<std::int64_t>(date_error_ms, next_request.date_error_ms());
+  }
+  next_request.set_date_error_ms(date_error_ms);
+  const std::uint32_t error_max_ms = progress_->challenge->date_error_max_ms();
+  const bool is_order_unknown = error_max_ms != 0 && date_error_ms > error_max_ms;
+  if ((is_order_unknown || (is_first_date && transit_time > date_error_target)) &&
+      !std::exchange(progress_->has_narrowed_date, true)) {
     renew_challenge(now);
+  } else if (is_order_unknown) {
+    return ErrorCode::login_order_unknown;
   } else {
     send_password_step(now);
   }

@@ -135,7 +135,8 @@ class SignIn {
     directory::AdmissionToken token;
     TimePoint command_time;
     directory::proto::ChallengeRequest challenge_request;
-    int uncertain_challenge_count = 0;
+    /// A challenge has been fetched only to narrow the date in this era.
+    bool has_narrowed_date = false;
 
     /// The generation of the key, and so of the challenge, is retired.
     bool is_challenge_void = false;

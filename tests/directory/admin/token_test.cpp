@@ -56,6 +56,21 @@ TEST_F(TokenTest, RefusesAMissingWrongReplacedExpiredOrRevokedToken) {
   EXPECT_EQ(run_command(make_sign_in("ann")), std::nullopt);
 }
 
+TEST_F(TokenTest, WrongPasswordsDelayOnlyPasswordSignIns) {
+  SessionDevice& device = add_device();
+  const auto find_error = [&](const Command& command) {
+    const std::optional<Error> error = device.run_command(command).error;
+    return error ? std::optional(error->code) : std::nullopt;
+  };
+  for (int index = 0; index < 20; ++index) {
+    find_error(make_sign_in("ann", "guess " + std::to_string(index)));
+  }
+  ASSERT_EQ(find_error(make_sign_in("ann")), ErrorCode::rate_limited);
+  EXPECT_EQ(find_error(make_token_sign_in("ann", sign_token("ann"))), std::nullopt);
+  EXPECT_EQ(find_error(make_token_sign_in("ann", issue_token("ann"))), std::nullopt);
+  EXPECT_EQ(find_error(make_sign_in("ann")), ErrorCode::rate_limited);
+}
+
 TEST_F(TokenTest, OneOfSeveralSimultaneousUsesSucceeds) {
   cluster.log_faults = {.duplicate_probability = 0.5, .delay_max = 200ms};
   for (const std::string& token : {issue_token("ann"), sign_token("ann")}) {

@@ -307,6 +307,90 @@ TEST_F(LoginOrderTest, SlowPathCostsOnlyASecondChallengeWithoutARecentLogin) {
   EXPECT_FALSE(newer.run_command(sign_in).error);
 }
 
+// Each device has its own delays of requests and replies, which can far exceed the interval.
+TEST(DelayedLoginTest, OlderLoginNeverDisplacesANewerOneAndNewerIsNeverSuperseded) {
+  int unknown_count = 0;
+  for (std::uint64_t seed = 1; seed <= 200; ++seed) {
+    DirectoryWorld world;
+    SessionDevice& older = world.add_device();
+    SessionDevice& newer = world.add_device();
+    SeededRandom random(seed);
+    std::array<Duration, 4> delays{};
+    for (Duration& delay : delays) {
+      delay = random.draw_bernoulli(0.5) ? random.draw_duration({}, 1400ms) : 0s;
+    }
+    world.network.filter = [&](Packet& packet) {
+      for (const SessionDevice* device : {&older, &newer}) {
+        const std::size_t index = device == &older ? 0 : 2;
+        packet.extra_delay += packet.source == device->host.address ? delays[index] : 0s;
+        packet.extra_delay +=
+            packet.destination.address == device->host.address ? delays[index + 1] : 0s;
+      }
+      return true;
+    };
+    older.hashing_duration = random.draw_duration({}, 3s);
+    newer.hashing_duration = random.draw_duration({}, 3s);
+    older.start_command(world.make_sign_in("ann"));
+    world.network.run_for(random.draw_duration(directory::login_order_resolution + 10ms, 2s));
+    newer.start_command(world.make_sign_in("ann"));
+    world.network.run_for(2min);
+    world.network.filter = nullptr;
+    if (!world.can_ring(newer)) {
+      ++unknown_count;
+      EXPECT_EQ(newer.count_events(EventKind::signed_in), 0) << "seed " << seed;
+      EXPECT_EQ(newer.events.back().error.code, ErrorCode::login_order_unknown) << "seed " << seed;
+      ASSERT_TRUE(world.can_ring(older)) << "seed " << seed;
+      EXPECT_FALSE(newer.run_command(world.make_sign_in("ann")).error) << "seed " << seed;
+    }
+  }
+  EXPECT_LT(unknown_count, 50);
+}
+
+TEST_F(LoginOrderTest, OlderLoginOnASteadilySlowPathIsRefusedInItsFirstAttempt) {
+  delay_requests(older, 1400ms);
+  older.start_command(sign_in);
+  network.run_for(1s);
+  ASSERT_FALSE(newer.run_command(sign_in).error);
+  expect_unknown_order(older);
+  EXPECT_EQ(older.count_events(EventKind::sign_in_refused), 1);
+  network.filter = nullptr;
+  expect_newer_login_wins();
+}
+
+TEST(LoginSkewTest, LaggingClockRefusesNoNewerLoginAsSuperseded) {
+  const directory::StoredLogin stored{{1, 100s}, 0s, 10ms};
+  // The command follows the stored one by 50 ms, and the replica's clock lags by 450 ms.
+  const directory::LogDate arrival{1, 100s + 50ms - 450ms};
+  directory::proto::ChallengeRequest request;
+  const auto first = date_command(arrival, 900ms, request, stored);
+  ASSERT_TRUE(first);
+  EXPECT_GT(first->clock_error, first->error_max);
+  request.set_clock_era(1);
+  request.set_command_time_ns(first->latest.time.count());
+  request.set_command_age_ms(900);
+  EXPECT_TRUE(date_command({1, arrival.time + 900ms}, 900ms, request, stored));
+}
+
+TEST_F(LoginOrderTest, RepeatedBackdatedCommandsDisplaceNoLaterLogin) {
+  older.get_context().sign_in_time_max = network.now;
+  network.run_for(10s);
+  ASSERT_FALSE(newer.run_command(sign_in).error);
+  for (int count = 0; count < 3; ++count) {
+    EXPECT_EQ(older.run_command(sign_in).error.value().code, ErrorCode::superseded);
+  }
+  expect_newer_login_wins();
+}
+
+TEST_F(LoginOrderTest, BackdatedCommandReplacesALoginOfItsOwnInstallation) {
+  const TimePoint command_time = network.now;
+  network.run_for(10s);
+  ASSERT_FALSE(older.run_command(sign_in).error);
+  older.session_record.reset();
+  older.restart_process();
+  older.get_context().sign_in_time_max = command_time;
+  EXPECT_FALSE(older.run_command(sign_in).error);
+}
+
 // The older login's first challenge waits for the log for longer than the two logins are apart.
 TEST(HeldChallengeTest, WaitForTheLogDoesNotMakeLoginLookNewer) {
   for (const Duration stall : {1200ms, 1600ms, 2000ms, 2500ms, 3000ms}) {
