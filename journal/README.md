@@ -11,6 +11,7 @@ code of its time, and names commits. All testers and reviewers in it are models.
 
 - [directory-sign-in](decisions/directory-sign-in.md): Sign-in: a challenge and a conditional commit, so that no retry or replay displaces a newer login.
 - [login-order](decisions/login-order.md): Logins are ordered by the date of their command, on the log's clock.
+- [login-intervals](decisions/login-intervals.md): A date is an interval, and an unproven order is refused.
 - [certificates](decisions/certificates.md): A device signs its own tickets under a certificate, so a restart needs no directory.
 - [two-step-enrollment](decisions/two-step-enrollment.md): A sign-in is stored in two steps, so that a refused one never resumes.
 - [login-tags](decisions/login-tags.md): Login tags give `superseded` one meaning.
@@ -142,6 +143,7 @@ code of its time, and names commits. All testers and reviewers in it are models.
 - [fuzzing-supernodes](decisions/fuzzing-supernodes.md): Fuzzing supernodes as a signed-in account.
 - [promise-contradictions](decisions/promise-contradictions.md): Where the manual contradicted itself (M1 to M23).
 - [promise-limits](decisions/promise-limits.md): Where the manual promised less than the product's goals (L1 to L27).
+- [hostile-schedules](decisions/hostile-schedules.md): Assertions in every build, and random schedules with large pools.
 - [test-isolation](decisions/test-isolation.md): Tests keep their files in memory, and simulations run before real-time tests.
 
 ## Results

@@ -50,3 +50,5 @@ since only a person can decide. A restart of the program is a new command: its m
 
 Its rule allowed `login_order_unknown` only after a loss of all clocks. It now also allows it for logins that it does not order (under 1 s apart), and within 5 s during `delay_packets`. In both cases it had accepted a wrong winner or `superseded`
 before, or failed on a correct run.
+
+A model that did not write the change reviewed it. It found that two logins which were both refused excused each other, which is corrected.

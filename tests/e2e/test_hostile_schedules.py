@@ -96,7 +96,7 @@ def test_hostile_schedule_crashes_nobody_and_keeps_the_safety_promises(tmp_path:
     scenario = tmp_path / "scenario.toml"
     scenario.write_text(format_scenario(seed))
     result = run_cedarline("simulate", scenario, "--out", tmp_path, "--threads", 1,
-                           "--media-sample", 0.05)
+                           "--media-sample", "0.05")
     assert result.returncode in (0, 1), result.stderr
     assert "too large for their link" not in result.stdout
     report = json.loads((tmp_path / "report.json").read_text())

@@ -102,7 +102,8 @@ def check_unknown_order(record: Record, login: Login, logins: list[Login],
     rivals = [rival for rival in logins if rival is not login]
     is_overlapping = any(may_overlap(record, login, rival) for rival in rivals
                          if rival.request.send_time < login.result_time
-                         and rival.request.outcome not in CREDENTIAL_ERRORS)
+                         and rival.request.outcome not in CREDENTIAL_ERRORS
+                         and rival.outcome != "login_order_unknown")
     has_lost_clock = any(max(rival.request.send_time, login.request.send_time) < fault.end_time
                          and fault.clock_loss_time < login.result_time
                          for rival in rivals for fault in record.faults)
