@@ -36,20 +36,30 @@ void AccountCommands::set_password(TimePoint now, CommandId id, const Command& c
       context_.fail_command(pending.id, proof.error());
       return;
     }
-    pending.key_seed = context_.random.draw_bytes<sizeof(crypto::Key)>();
+    // The proof depends on the user's name.
+    pending.digest = context_.suite.derive_key(
+        *proof, purpose == proto::RESET_PASSWORD ? "reset" : "creation", as_byte_view(token));
+    Reservation reservation{.key_seed = context_.random.draw_bytes<sizeof(crypto::Key)>()};
+    if (reservation_ && reservation_->digest == pending.digest) {
+      reservation = *std::exchange(reservation_, std::nullopt);
+    }
+    pending.key_seed = reservation.key_seed;
     proto::PasswordRequest request = start_password_request(context_, pending.user_name);
     request.set_password_salt(pending.salt);
     if (!token.empty()) {
       send_token_part(now, pending, std::make_shared<TokenUpload>(request, token, purpose, *proof),
-                      {});
+                      reservation.token);
       return;
     }
     request.set_create_account(proof->data(), proof->size());
-    client_.send_request(now, prepare_request(pending, wire::serialize_message(request)),
-                         [this, id = pending.id](TimePoint /*now*/, const DirectoryAnswer& answer) {
-                           send_reply(
-                               id, answer.failure ? answer.get_error() : Result<proto::Response>());
-                         });
+    DirectoryRequest creation = prepare_request(pending, wire::serialize_message(request));
+    creation.token = reservation.token;
+    client_.send_request(
+        now, std::move(creation),
+        [this, pending](TimePoint /*now*/, const DirectoryAnswer& answer) {
+          keep_reservation(pending, answer);
+          send_reply(pending.id, answer.failure ? answer.get_error() : Result<proto::Response>());
+        });
   };
   derive_proof_by_deadline(context_, services_.timers, command.user, password, pending.salt,
                            pending.deadline, send_proof);
@@ -62,7 +72,17 @@ DirectoryRequest AccountCommands::prepare_request(const PendingCommand& command,
       .refresh_key = [this, seed = command.key_seed] { return derive_request_key(context_, seed); },
       .plaintext = std::move(plaintext),
       .deadline = command.deadline,
+      .schedule = account_schedule,
       .is_write = true};
+}
+
+void AccountCommands::keep_reservation(const PendingCommand& command,
+                                       const DirectoryAnswer& answer) {
+  if (answer.failure && answer.token.tag != 0 &&
+      (answer.failure->code == ErrorCode::overloaded ||
+       answer.failure->code == ErrorCode::outcome_unknown)) {
+    reservation_ = {command.digest, command.key_seed, answer.token};
+  }
 }
 
 void AccountCommands::send_token_part(TimePoint now, const PendingCommand& command,
@@ -74,6 +94,7 @@ void AccountCommands::send_token_part(TimePoint now, const PendingCommand& comma
   request.token = admission_token;
   client_.send_request(
       now, std::move(request), [=, this](TimePoint now, const DirectoryAnswer& answer) {
+        keep_reservation(command, answer);
         const TokenUpload::Step step = answer.failure ? TokenUpload::Step{answer.get_error()}
                                                       : upload->handle_reply(answer.body);
         if (!step.outcome) {

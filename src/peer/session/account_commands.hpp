@@ -29,12 +29,23 @@ class AccountCommands {
     std::uint64_t salt = 0;
     /// Of the key that identifies its requests.
     crypto::Key key_seed{};
+    crypto::Key digest{};
+  };
+
+  /// The retry slot of a refused creation or reset, which its repetition uses.
+  struct Reservation {
+    /// Of the command's arguments.
+    crypto::Key digest{};
+    /// The directory binds `token` to the key.
+    crypto::Key key_seed{};
+    directory::AdmissionToken token;
   };
 
   /// Creates the account, or with `purpose` RESET_PASSWORD replaces its password.
   void set_password(TimePoint now, CommandId id, const Command& command,
                     const std::string& password, directory::proto::TokenPurpose purpose);
   DirectoryRequest prepare_request(const PendingCommand& command, Bytes plaintext) const;
+  void keep_reservation(const PendingCommand& command, const DirectoryAnswer& answer);
   void send_token_part(TimePoint now, const PendingCommand& command,
                        const std::shared_ptr<TokenUpload>& upload,
                        const directory::AdmissionToken& admission_token);
@@ -49,6 +60,7 @@ class AccountCommands {
   PasswordChange::Services services_;
   overlay::Context& context_;
   DirectoryClient& client_;
+  std::optional<Reservation> reservation_;
 };
 
 }  // namespace cedarline::peer

@@ -48,6 +48,15 @@ inline constexpr auto urgent_schedule = std::to_array<TransmissionStep>({
     {},
 });
 
+/// For a creation or reset, which can be a device's first request: a filter may leave it one
+/// replica over one protocol.
+inline constexpr auto account_schedule = [] {
+  auto schedule = urgent_schedule;
+  schedule[4].uses_all_replicas = true;
+  return schedule;
+}();
+static_assert(account_schedule[4].allows_fallback);
+
 /// For the permit that a call's first audio waits for. Renewals follow it.
 inline constexpr auto answer_schedule = std::to_array<TransmissionStep>({
     {.delay_min = 200ms, .uses_all_replicas = true},
