@@ -220,6 +220,14 @@ void FrontEnd::handle_resume_request(TimePoint now, Input& input) {
   }
 }
 
+// Other peers will send to the address of a role report.
+bool FrontEnd::needs_cookie(TimePoint now, const Input& input,
+                            const proto::SessionRequest& request) {
+  return request.has_report_role() || (input.requester.source.protocol == Protocol::udp &&
+                                       !core_.session_limiters.requests_without_cookie.try_consume(
+                                           now, std::get<CredentialId>(input.envelope.key_id).id));
+}
+
 void FrontEnd::handle_session_request(TimePoint now, Input& input) {
   const auto plaintext = authenticate_request(input);
   if (!plaintext) {
@@ -233,8 +241,7 @@ void FrontEnd::handle_session_request(TimePoint now, Input& input) {
       (request->has_report_role() && !is_direct_udp) ||
       (input.envelope.is_restored && !is_served_before_grant(*request))) {
     ++statistics_.drops.malformed;
-  } else if (request->has_report_role() && !has_valid_cookie(now, input)) {
-    // Other peers will send to this address.
+  } else if (needs_cookie(now, input, *request) && !has_valid_cookie(now, input)) {
     send_cookie(now, requester);
   } else if (is_sheddable(*request) && policy_.booked_retries &&
              ((is_deferrable(*request) &&

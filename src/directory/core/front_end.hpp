@@ -66,6 +66,7 @@ class FrontEnd final : public Node {
                                               const RequestEnvelope& request) const;
   /// Answers or queues the request unless it is admitted.
   bool try_admit(TimePoint now, const Input& input, std::uint64_t client_id);
+  bool needs_cookie(TimePoint now, const Input& input, const proto::SessionRequest& request);
   bool has_valid_cookie(TimePoint now, const Input& input) const;
   void send_cookie(TimePoint now, const Requester& requester);
   void serve_arrival_queue(TimePoint now);

@@ -63,6 +63,9 @@ struct SessionLimiters {
   /// Per session and source, so that neither a replaced session nor a replay by a supernode
   /// exhausts the user's limits. The burst holds several reads of the longest lists.
   KeyedRateLimiter requests{{.units_per_second = 1000, .burst_units = 5000}};
+  /// Per session, over UDP. Past it a request needs a cookie, which a replay from another address
+  /// lacks, so forged sources do not multiply `requests`.
+  KeyedRateLimiter requests_without_cookie{{.units_per_second = 2000, .burst_units = 10'000}};
   KeyedRateLimiter locations{{.units_per_second = 10, .burst_units = 50}};
   /// Reports of missed calls, and reads of the unread entries.
   KeyedRateLimiter inbox_updates{{.units_per_second = 2, .burst_units = 200}};

@@ -47,6 +47,25 @@ class EndedSessionTest : public testing::Test, public DirectoryWorld {
 
 TEST_F(EndedSessionTest, CurrentSessionAddsCommands) { EXPECT_GT(measure_replay(), 15); }
 
+TEST_F(EndedSessionTest, ForgedSourcesNeitherMultiplyTheLimitNorExhaustIt) {
+  const std::size_t start_size = cluster.get_log_size();
+  Packet copy = packets.front();
+  copy.destination.address = cluster.replicas[0].host.address;
+  use_only_replica(0);
+  const auto replay_copies = [&](std::uint32_t count) {
+    for (std::uint32_t index = 0; index < count; ++index) {
+      copy.source.ip = 0x0d000000 + index;
+      network.send_packet(copy);
+    }
+  };
+  replay_copies(30'000);
+  network.run_for(1s);
+  constexpr std::size_t command_size_max = 45;
+  EXPECT_LT(cluster.get_log_size() - start_size, 11'000 * command_size_max);
+  replay_copies(30'000);
+  EXPECT_TRUE(can_ring(device));
+}
+
 TEST_F(EndedSessionTest, DeletedAccountAddsNoCommand) {
   run_admin_operation(&AdminDevice::Operation::mutable_delete_account);
   EXPECT_LT(measure_replay(), 2);
