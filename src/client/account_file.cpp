@@ -57,7 +57,7 @@ void check_password_file_mode(const std::filesystem::path& path) {
 }
 
 Account load_account_file(const std::filesystem::path& path) {
-  const auto document = config::Document::load_file(path);
+  const auto document = config::Document::load_file(path, config::Document::Contents::secrets);
   check_password_file_mode(path);
   const config::Value user = document.get_root().get_value("user");
   const Result<std::string> user_name = crypto::normalize_user_name(user.to_text());
