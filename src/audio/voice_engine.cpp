@@ -28,10 +28,11 @@ std::unique_ptr<BackgroundFile> open_recording(const AudioOptions& options) {
     throw InputError("the audio output file would overwrite the input file " +
                      options.input_file.string());
   }
-  return options.output_file.empty()
-             ? nullptr
-             : std::make_unique<BackgroundFile>("audio file " + options.output_file.string(),
-                                                open_wav_sink(options.output_file));
+  if (options.output_file.empty()) {
+    return nullptr;
+  }
+  return std::make_unique<BackgroundFile>("audio file " + options.output_file.string(),
+                                          open_wav_sink(options.output_file));
 }
 
 }  // namespace
