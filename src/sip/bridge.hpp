@@ -36,6 +36,12 @@ class Bridge final : public std::enable_shared_from_this<Bridge>, private Dialog
   /// an unanswered call to SIP is left to the end of the session, which must follow.
   void end_call(int status, const std::string& reason);
 
+  void update_route(const Address& old_source, const Address& new_source) {
+    if (dialog_.get_destination() == old_source) {
+      dialog_.update_route(new_source);
+    }
+  }
+
   /// Whether it occupies its line.
   bool is_active() const { return stage_ != Stage::ended; }
   bool is_closed() const { return !is_active() && dialog_.is_closed(); }

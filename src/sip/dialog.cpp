@@ -1,6 +1,5 @@
 #include "sip/dialog.hpp"
 
-#include <sofia-sip/auth_client.h>
 #include <sofia-sip/sip_header.h>
 #include <sofia-sip/sip_status.h>
 
@@ -15,30 +14,16 @@ namespace {
 constexpr Duration closing_timeout = 40s;
 /// After crossed re-INVITEs (RFC 3261, section 14.1), or another refusal of one.
 constexpr Duration reinvite_delay = 2500ms;
+/// After so many in a row the call ends, because the other end would never be heard again.
+constexpr int refused_resume_count_max = 5;
 constexpr const char* sdp_type = "application/sdp";
 
 using Home = std::unique_ptr<su_home_t, Deleter<su_home_unref>>;
 
 Home create_home() { return Home(static_cast<su_home_t*>(su_home_new(sizeof(su_home_t)))); }
 
-/// Returns the header that answers the 401 or 407 in `challenge`, or null.
-msg_header_t* create_authorization(su_home_t* home, const sip_t& challenge, const char* method,
-                                   const char* request_uri, const UserAgentConfig& user_agent) {
-  const bool is_from_proxy = challenge.sip_status->st_status == 407;
-  const msg_auth_t* header =
-      is_from_proxy ? challenge.sip_proxy_authenticate : challenge.sip_www_authenticate;
-  const url_t* url = url_make(home, request_uri);
-  auth_client_t* client = nullptr;
-  msg_header_t* authorization = nullptr;
-  // The scheme Basic would send the password itself.
-  if (header != nullptr && url != nullptr &&
-      auc_challenge(&client, home, header,
-                    is_from_proxy ? sip_proxy_authorization_class : sip_authorization_class) > 0 &&
-      auc_all_credentials(&client, "Digest", nullptr, user_agent.sip_user.c_str(),
-                          user_agent.sip_password.c_str()) > 0) {
-    auc_authorization_headers(&client, home, method, url, nullptr, &authorization);
-  }
-  return authorization;
+std::string format_route(const Address& address) {
+  return fmt::format("sip:{};transport=udp", to_string(address));
 }
 
 }  // namespace
@@ -46,7 +31,7 @@ msg_header_t* create_authorization(su_home_t* home, const sip_t& challenge, cons
 Dialog::Dialog(const Context& context, SdpNegotiator negotiator)
     : context_(context),
       contact_(fmt::format("<sip:gateway@{}>", to_string(context.local_address))),
-      route_(fmt::format("sip:{};transport=udp", to_string(context.remote_address))),
+      destination_(context.remote_address),
       negotiator_(std::move(negotiator)) {}
 
 bool Dialog::create_leg(const tagi_t* tags) {
@@ -151,6 +136,12 @@ void Dialog::handle_tick(TimePoint now) {
   send_due_request();
 }
 
+void Dialog::update_route(const Address& source) {
+  if (!context_.user_agent.trunk_address && source.ip == context_.remote_address.ip) {
+    destination_ = source;
+  }
+}
+
 int Dialog::handle_request(nta_incoming_t* transaction, const sip_t& request) {
   const sip_method_t method = request.sip_request->rq_method;
   if (!request_limiter_.try_consume(runtime::read_boot_clock(), request_rate)) {
@@ -166,6 +157,7 @@ int Dialog::handle_request(nta_incoming_t* transaction, const sip_t& request) {
   if (request.sip_to->a_tag == nullptr) {
     return 481;
   }
+  update_route(source);
   switch (method) {
     case sip_method_invite:
       return handle_reinvite(transaction, request);
@@ -256,36 +248,40 @@ void Dialog::handle_ack_or_cancel(const sip_t* request) {
   send_due_request();
 }
 
-void Dialog::send_request(sip_method_t method, const sip_t* challenge) {
+void Dialog::send_request(sip_method_t method, bool is_challenged) {
   const Home home = create_home();
   const char* const method_name = sip_method_name(method, nullptr);
   const sip_contact_t* target = nullptr;
   nta_leg_get_route(leg_.get(), nullptr, &target);
   const char* const request_uri =
       target != nullptr ? url_as_string(home.get(), target->m_url) : request_uri_.c_str();
-  const msg_header_t* authorization =
-      challenge != nullptr ? create_authorization(home.get(), *challenge, method_name, request_uri,
-                                                  context_.user_agent)
-                           : nullptr;
-  has_sent_credentials_ = challenge != nullptr;
+  const bool is_invite = method == sip_method_invite;
+  std::array<msg_header_t*, 2> authorization{};
+  if (is_challenged && digest_client_) {
+    authorization = digest_client_->create_headers(method_name, request_uri,
+                                                   is_invite ? description_ : std::string_view());
+  } else {
+    digest_client_.reset();
+  }
   const auto handle_transaction_response = [](nta_outgoing_magic_t* self, nta_outgoing_t*,
                                               const sip_t* response) {
     reinterpret_cast<Dialog*>(self)->handle_response(response);
     return 0;
   };
-  const bool is_invite = method == sip_method_invite;
+  const std::string route = format_route(destination_);
   const auto create_transaction = [&] {
     return nta_outgoing_tcreate(
         leg_.get(), handle_transaction_response, reinterpret_cast<nta_outgoing_magic_t*>(this),
-        URL_STRING_MAKE(route_.c_str()), method, method_name,
+        URL_STRING_MAKE(route.c_str()), method, method_name,
         *request_uri != 0 ? URL_STRING_MAKE(request_uri) : nullptr,
-        SIPTAG_HEADER(reinterpret_cast<const sip_header_t*>(authorization)),
+        SIPTAG_HEADER(reinterpret_cast<const sip_header_t*>(authorization[0])),
+        SIPTAG_HEADER(reinterpret_cast<const sip_header_t*>(authorization[1])),
         TAG_IF(is_invite, SIPTAG_CONTACT_STR(contact_.c_str())),
         TAG_IF(is_invite, SIPTAG_ALLOW_STR(allowed_methods)),
         TAG_IF(is_invite, SIPTAG_CONTENT_TYPE_STR(sdp_type)),
         TAG_IF(is_invite, SIPTAG_PAYLOAD_STR(description_.c_str())), TAG_END());
   };
-  sent_request_ = is_invite ? context_.stack.start_invite(call_id_, route_, create_transaction)
+  sent_request_ = is_invite ? context_.stack.start_invite(call_id_, route, create_transaction)
                             : ClientTransaction(create_transaction());
   if (!sent_request_) {
     close_dialog(500);
@@ -302,9 +298,10 @@ void Dialog::handle_response(const sip_t* response) {
   const ClientTransaction transaction = std::move(sent_request_);
   const sip_method_t method = nta_outgoing_method(transaction.get());
   const bool is_challenge = (status == 401 || status == 407) && response != nullptr;
-  if (is_challenge && !has_sent_credentials_ && !context_.user_agent.sip_user.empty() &&
-      (is_active() || method == sip_method_bye)) {
-    send_request(method, response);
+  if (is_challenge && (is_active() || method == sip_method_bye) &&
+      (digest_client_ ? *digest_client_ : digest_client_.emplace(context_.user_agent))
+          .add_challenges(*response)) {
+    send_request(method, /*is_challenged=*/true);
   } else if (method == sip_method_invite && status < 300) {
     handle_invite_success(transaction.get(), *response);
   } else if (!is_confirmed_ || method == sip_method_bye || status == 481) {
@@ -314,9 +311,20 @@ void Dialog::handle_response(const sip_t* response) {
              (status == 503 && (response == nullptr || nta_sip_is_internal(response) != 0))) {
     fail_call(status);
   } else if (method == sip_method_invite) {
-    // Only a collision is worth repeating. A phone that refuses a hold gets silence.
-    should_hold_ = status == 491 || should_hold_ != has_offered_hold_ ? should_hold_ : is_holding_;
-    reinvite_time_ = runtime::read_boot_clock() + reinvite_delay;
+    handle_reinvite_refusal(status);
+  }
+}
+
+// A collision or a resume is repeated. A phone that refuses a hold gets silence.
+void Dialog::handle_reinvite_refusal(int status) {
+  reinvite_time_ = runtime::read_boot_clock() + reinvite_delay;
+  if (status == 491 || should_hold_ != has_offered_hold_) {
+    return;
+  }
+  if (should_hold_) {
+    should_hold_ = is_holding_;
+  } else if (++refused_resume_count_ == refused_resume_count_max) {
+    fail_call(status);
   }
 }
 
@@ -328,13 +336,14 @@ void Dialog::handle_invite_success(nta_outgoing_t* transaction, const sip_t& res
   nta_leg_client_reroute(leg_.get(), response.sip_record_route, response.sip_contact, is_first);
   // The stack keeps the ACK for repeated responses. Without its branch, the stack would search for
   // the INVITE, and abort if the response's headers differ.
-  nta_outgoing_destroy(
-      nta_outgoing_tcreate(leg_.get(), nullptr, nullptr, URL_STRING_MAKE(route_.c_str()),
-                           SIP_METHOD_ACK, nullptr, SIPTAG_CSEQ(response.sip_cseq),
-                           NTATAG_ACK_BRANCH(nta_outgoing_branch(transaction)), TAG_END()));
+  nta_outgoing_destroy(nta_outgoing_tcreate(
+      leg_.get(), nullptr, nullptr, URL_STRING_MAKE(format_route(destination_).c_str()),
+      SIP_METHOD_ACK, nullptr, SIPTAG_CSEQ(response.sip_cseq),
+      NTATAG_ACK_BRANCH(nta_outgoing_branch(transaction)), TAG_END()));
   if (is_active()) {
     state_ = State::established;
     is_holding_ = has_offered_hold_;
+    refused_resume_count_ = 0;
     if (negotiator_.apply_answer(get_body(response))) {
       report_media();
     } else {

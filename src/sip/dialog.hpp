@@ -1,13 +1,13 @@
 #pragma once
 
+#include "sip/digest_client.hpp"
 #include "sip/sdp.hpp"
-#include "sip/sip_stack.hpp"
 
 namespace cedarline::sip {
 
 /// The SIP side of one call: the INVITE dialog, with its offers and answers. Every request goes to
-/// `remote_address`, whatever Contact and Record-Route say, so the other end cannot aim the gateway
-/// at a third host, and a phone behind a NAT is reached.
+/// the host of `remote_address`, whatever Contact and Record-Route say, so the other end cannot aim
+/// the gateway at a third host, and a phone behind a NAT is reached.
 ///
 ///   incoming --accept_call--> established --end_call--> closing --> closed
 ///   outgoing ------2xx------>      `---------BYE---------------------^
@@ -53,7 +53,10 @@ class Dialog {
   /// Ends the call unless the other end confirms that it still has the dialog.
   void send_probe();
   void handle_tick(TimePoint now);
+  /// Takes the source of a phone's request, whose port its NAT may have changed.
+  void update_route(const Address& source);
 
+  const Address& get_destination() const { return destination_; }
   bool is_closed() const { return state_ == State::closed; }
   /// Returns whether the other end has reported a ring, or has answered.
   bool has_rung() const { return has_rung_; }
@@ -73,8 +76,9 @@ class Dialog {
   /// `request` is null if no ACK has come in time.
   void handle_ack_or_cancel(const sip_t* request);
 
-  void send_request(sip_method_t method, const sip_t* challenge = nullptr);
+  void send_request(sip_method_t method, bool is_challenged = false);
   void handle_response(const sip_t* response);
+  void handle_reinvite_refusal(int status);
   void handle_invite_success(nta_outgoing_t* transaction, const sip_t& response);
   /// Sends the BYE or re-INVITE that is due, unless another transaction has to finish first.
   void send_due_request();
@@ -88,7 +92,7 @@ class Dialog {
 
   const Context context_;
   const std::string contact_;
-  const std::string route_;
+  Address destination_;
   SdpNegotiator negotiator_;
   std::unique_ptr<nta_leg_t, Deleter<nta_leg_destroy>> leg_;
   /// From the other end's INVITE until its ACK.
@@ -96,6 +100,8 @@ class Dialog {
   /// The only request of the gateway that awaits its response.
   ClientTransaction sent_request_;
   std::string call_id_;
+  /// Of that request, once it has been challenged.
+  std::optional<DigestClient> digest_client_;
   /// Of the first INVITE; later requests go to the other end's Contact.
   std::string request_uri_;
   /// The SDP of the INVITE in progress, or of its acceptance.
@@ -103,6 +109,7 @@ class Dialog {
   RateLimiter request_limiter_;
   TimePoint reinvite_time_;
   TimePoint closing_deadline_;
+  int refused_resume_count_ = 0;
   State state_ = State::incoming;
   /// A 2xx response to the first INVITE has been sent or received.
   bool is_confirmed_ = false;
@@ -110,7 +117,6 @@ class Dialog {
   bool has_remote_ended_ = false;
   bool has_rung_ = false;
   bool expects_answer_in_ack_ = false;
-  bool has_sent_credentials_ = false;
   bool should_hold_ = false;
   bool is_holding_ = false;
   bool has_offered_hold_ = false;

@@ -11,10 +11,10 @@ namespace {
 constexpr Duration session_linger_time = 2s;
 constexpr const char* superseded_phrase = "Account Signed In Elsewhere";
 
-std::chrono::seconds get_requested_lifetime(const sip_t& request) {
+std::chrono::seconds get_requested_lifetime(const sip_contact_t& contact, const sip_t& request) {
   const sip_time_t max = Line::registration_lifetime_max.count();
-  return std::chrono::seconds(std::min(
-      max, sip_contact_expires(request.sip_contact, request.sip_expires, nullptr, max, sip_now())));
+  return std::chrono::seconds(
+      std::min(max, sip_contact_expires(&contact, request.sip_expires, nullptr, max, sip_now())));
 }
 
 }  // namespace
@@ -30,23 +30,36 @@ Line::Line(const Resources& resources, const UserAgentConfig& user_agent, const 
 void Line::handle_register(Message request) {
   const TimePoint now = runtime::read_boot_clock();
   const sip_t& fields = *sip_object(request.get());
-  if (const sip_contact_t* contact = fields.sip_contact) {
+  std::optional<Registration> addition;
+  bool is_removed = false;
+  for (const sip_contact_t* contact = fields.sip_contact; contact != nullptr;
+       contact = contact->m_next) {
     url_t url = *contact->m_url;
     url.url_headers = nullptr;
     const Registration registration{url_as_string(msg_home(request.get()), &url),
                                     get_source_address(request.get()),
-                                    now + get_requested_lifetime(fields)};
+                                    now + get_requested_lifetime(*contact, fields)};
     const bool is_removal = registration.expiry_time == now;
     if (url.url_type != url_sip && !(is_removal && url.url_type == url_any)) {
+      if (contact != fields.sip_contact) {
+        continue;
+      }
       resources_.stack.reply_statelessly(std::move(request), 400);
       return;
     }
-    if (!is_removal) {
-      registration_ = registration;
-    } else if (registration_ &&
-               (url.url_type == url_any || registration_->contact == registration.contact)) {
-      registration_.reset();
+    if (is_removal) {
+      is_removed |= url.url_type == url_any ||
+                    (registration_ && registration_->contact == registration.contact);
+    } else if (!addition) {
+      addition = registration;
     }
+  }
+  // The same Contact from a new port is the same phone, whose NAT has lost its mapping.
+  if (addition && registration_ && addition->contact == registration_->contact && has_call()) {
+    bridges_.back()->update_route(registration_->source, addition->source);
+  }
+  if (addition || is_removed) {
+    registration_ = addition;
   }
   if (!pending_register_) {
     register_deadline_ = now + Bridge::sign_in_timeout;

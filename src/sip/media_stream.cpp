@@ -12,6 +12,8 @@ constexpr std::size_t rtp_datagram_size_max = 1500;
 constexpr int packets_per_interval_max = 16;
 /// After a longer stall of the thread, the missed packets are not sent in a burst.
 constexpr Duration interval_backlog_max = 200ms;
+/// Each change creates a decoder and an encoder.
+constexpr Duration format_change_interval_min = 1s;
 
 int count_usable_cores() {
   cpu_set_t cores;
@@ -61,6 +63,8 @@ void MediaStream::apply_settings(const MediaSettings& settings) {
   const PayloadFormat format{settings.codec, settings.received_payload_type};
   if (!inbound_ || inbound_->get_format() != format) {
     inbound_.emplace(format).set_frame_size_max(frame_size_max_);
+  }
+  if (!settings_ || settings_->codec != settings.codec) {
     outbound_.emplace(settings.codec);
   }
   settings_ = settings;
@@ -140,8 +144,19 @@ void MediaStream::receive_packets(TimePoint now) {
     }
     last_packet_time_ = now;
     if (call_id_ && settings_->is_receiving) {
+      follow_format(now, packet->payload_type);
       inbound_->add_packet(now, *packet);
     }
+  }
+}
+
+void MediaStream::follow_format(TimePoint now, std::uint8_t payload_type) {
+  const auto format =
+      std::ranges::find(settings_->offered_formats, payload_type, &PayloadFormat::payload_type);
+  if (format != settings_->offered_formats.end() && *format != inbound_->get_format() &&
+      now >= next_format_change_time_) {
+    next_format_change_time_ = now + format_change_interval_min;
+    inbound_.emplace(*format).set_frame_size_max(frame_size_max_);
   }
 }
 

@@ -40,6 +40,7 @@ class MediaStream {
 
   void process_interval(TimePoint now);
   void receive_packets(TimePoint now);
+  void follow_format(TimePoint now, std::uint8_t payload_type);
   void send_packet();
 
   const runtime::Descriptor socket_;
@@ -63,6 +64,7 @@ class MediaStream {
   audio::JitterBuffer jitter_buffer_;
   RtpPacket next_header_;
   TimePoint last_packet_time_;
+  TimePoint next_format_change_time_;
 };
 
 /// The media threads and the RTP ports. It outlives its streams.

@@ -173,7 +173,8 @@ bool SdpNegotiator::apply_answer(std::string_view text) {
                    .sent_payload_type = match->first.payload_type,
                    .received_payload_type = match->second.payload_type,
                    .is_sending = section.can_receive(),
-                   .is_receiving = section.sends && !has_offered_hold_};
+                   .is_receiving = section.sends && !has_offered_hold_,
+                   .offered_formats = offered_formats_};
       return true;
     }
   }

@@ -24,6 +24,8 @@ struct MediaSettings {
   bool is_receiving = false;
   /// The only IP that RTP goes to and comes from. The Dialog sets it.
   std::uint32_t host_ip = 0;
+  /// The gateway's offer, of which the other end may send any format (RFC 3264, section 5.1).
+  std::vector<PayloadFormat> offered_formats;
 };
 
 class SdpNegotiator {

@@ -181,6 +181,7 @@ Address get_source_address(msg_t* message) {
 
 std::string get_url_user(const url_t* url) {
   std::string user = url->url_user != nullptr ? url->url_user : "";
+  user = user.substr(0, user.find(';'));
   user.resize(url_unescape_to(user.data(), user.c_str(), user.size()));
   return absl::AsciiStrToLower(user);
 }

@@ -76,7 +76,8 @@ class SipStack {
 };
 
 Address get_source_address(msg_t* message);
-/// Without escapes, and in lower case.
+/// Without escapes and the parameters of a telephone number (RFC 3261, section 19.1.6), and in
+/// lower case.
 std::string get_url_user(const url_t* url);
 /// Is empty if the message has no body.
 std::string_view get_body(const sip_t& message);

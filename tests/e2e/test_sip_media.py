@@ -7,10 +7,11 @@ from pathlib import Path
 
 import pytest
 
-from driver import Network, wait_until
-from sip import (Gateway, UserAgent, create_accounts, format_line, format_phone, receive_datagrams,
-                 send_rtp)
-from test_sip_gateway import answer_dial, start_callee
+from driver import Network, wait_for_audio, wait_until
+from sip import (Gateway, UserAgent, create_accounts, encode_pcmu_tone, format_line, format_phone,
+                 receive_datagrams, send_rtp)
+from test_sip_gateway import answer_dial, register_phone, start_callee
+from test_voice import AMPLITUDE, detect_tones
 
 # As behind a NAT. The gateway sends nothing to it.
 PRIVATE_IP = "192.0.2.1"
@@ -143,3 +144,20 @@ def test_frames_continue_while_the_phone_suppresses_silence(network: Network) ->
     phone.dial("bob")
     send_rtp(phone.rtp_socket, (gateway.address[0], answer_dial(phone, bob)[1].media_port), [1])
     wait_until(lambda: bob.get_status()["audio_frames_received"] >= 50)
+
+
+def test_phone_is_heard_in_any_offered_codec_and_from_a_new_nat_port(network: Network,
+                                                                     tmp_path: Path) -> None:
+    gateway = Gateway(network, format_phone("ann"))
+    bob = start_callee(network, "bob", "--audio-output", tmp_path / "heard.wav")
+    phone = register_phone(network, "ann")
+    call_id = bob.run_command("call", user="ann")["call_id"]
+    invite = phone.accept_request("INVITE",
+                                  phone.format_sdp(ip=PRIVATE_IP).replace("AVP 0", "AVP 8 0"))
+    bob.wait_for_event("call_connected", call_id=call_id)
+    for tone, sequences in ((400, range(15)), (800, range(15, 30))):
+        send_rtp(open_socket(network, phone), (gateway.address[0], invite.media_port), sequences,
+                 encode_pcmu_tone(tone, AMPLITUDE))
+        wait_for_audio(bob, 40)
+    assert bob.stop_process() == 0
+    assert {400, 800} <= set(detect_tones(tmp_path / "heard.wav"))

@@ -1,0 +1,93 @@
+"""Forms of SIP that phones and trunks may use, beyond those of an ordinary call."""
+
+import re
+import socket
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from driver import DEFAULT_TIMEOUT, Network
+from sip import (SIP_PASSWORD, Gateway, SipMessage, UserAgent, compute_md5, create_accounts,
+                 format_line, format_phone)
+from test_sip_gateway import answer_dial, register_phone, start_callee
+
+
+@pytest.fixture
+def network(tmp_path: Path) -> Iterator[Network]:
+    with Network(tmp_path, "--replicas", 1, "--supernodes", 2) as started_network:
+        create_accounts(started_network, "ann")
+        yield started_network
+
+
+def check_digest(invite: SipMessage, header: str, nonce: str) -> None:
+    fields = {name: value.strip('"') for name, value
+              in re.findall(r'(\w+)=("[^"]*"|[^, ]+)', invite.headers[header])}
+    body_hash = [compute_md5(invite.body)] if fields["qop"] == "auth-int" else []
+    assert fields["response"] == compute_md5(
+        compute_md5("pbx", fields["realm"], SIP_PASSWORD), nonce, fields["nc"], fields["cnonce"],
+        fields["qop"], compute_md5("INVITE", fields["uri"], *body_hash))
+
+
+def test_trunk_may_challenge_repeatedly_and_dial_numbers_with_parameters(network: Network) -> None:
+    trunk = UserAgent(network, "pbx")
+    Gateway(network, f'[numbers]\n"+1555" = "bob"\n[[trunk]]\naddress = "{trunk.host}"\n'
+                     f'sip_user = "pbx"\nsip_password = "{SIP_PASSWORD}"\n'
+            + format_line("ann", "1001")).wait_for_log("signed in")
+    bob = start_callee(network, "bob")
+
+    def send_challenge(invite: SipMessage, status: int, text: str) -> None:
+        header = "Proxy-Authenticate" if status == 407 else "WWW-Authenticate"
+        trunk.respond(invite, status, "", **{header: f"Digest {text}"})
+
+    call_id = bob.run_command("call", user="ann")["call_id"]
+    send_challenge(trunk.wait_for_message("INVITE"), 407,
+                   'realm="proxy", nonce="a", qop="auth,auth-int"')
+    send_challenge(trunk.wait_for_message("INVITE"), 401,
+                   'realm="pbx", nonce="b", qop="auth", algorithm=SHA-256\r\n'
+                   'WWW-Authenticate: Digest realm="pbx", nonce="c", qop="auth", algorithm=MD5')
+    send_challenge(trunk.wait_for_message("INVITE"), 401,
+                   'realm="pbx", nonce="d", qop="auth", stale=true')
+    invite = trunk.wait_for_message("INVITE")
+    check_digest(invite, "Proxy-Authorization", "a")
+    check_digest(invite, "Authorization", "d")
+    # This one means that the password is wrong.
+    send_challenge(invite, 401, 'realm="pbx", nonce="e", qop="auth"')
+    assert bob.wait_for_event("call_ended", call_id=call_id)["reason"] == "no_answer"
+
+    trunk.dial("+1555;npdi", caller="1001;cpc=ordinary")
+    assert trunk.wait_for_message("INVITE", 180).status == 180
+
+
+def test_refused_resume_is_repeated(network: Network) -> None:
+    Gateway(network, format_phone("ann"))
+    bob = start_callee(network, "bob")
+    phone = UserAgent(network, "ann")
+    phone.dial("bob")
+    call_id, _ = answer_dial(phone, bob)
+    bob.run_command("set_hold", call_id=call_id, held=True)
+    phone.accept_request("INVITE", phone.format_sdp("recvonly"))
+    bob.run_command("set_hold", call_id=call_id, held=False)
+    phone.respond(phone.wait_for_message("INVITE"), 500)
+    assert "a=sendrecv" in phone.wait_for_message("INVITE").body
+
+
+def test_phone_is_reached_after_a_change_of_its_contact_or_port(network: Network) -> None:
+    Gateway(network, format_phone("ann"))
+    bob = start_callee(network, "bob")
+    phone = register_phone(network, "ann")
+    contact = f"<sip:new@{phone.host}>"
+    assert contact in phone.register(
+        Contact=f"<sip:ann@{phone.host}>;expires=0, {contact};expires=60").headers["Contact"]
+    for method in ("REGISTER", "OPTIONS"):
+        call_id = bob.run_command("call", user="ann")["call_id"]
+        phone.accept_request("INVITE", phone.format_sdp())
+        bob.wait_for_event("call_connected", call_id=call_id)
+        phone.socket = network.enter_context(socket.socket(type=socket.SOCK_DGRAM))
+        phone.socket.bind((phone.ip, 0))
+        phone.socket.settimeout(DEFAULT_TIMEOUT)
+        response = (phone.register(Contact=contact) if method == "REGISTER"
+                    else phone.run_request(method))
+        assert response.status == 200
+        bob.run_command("hang_up", call_id=call_id)
+        phone.accept_request("BYE")
