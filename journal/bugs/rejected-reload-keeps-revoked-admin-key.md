@@ -16,4 +16,8 @@ Dropping every key for any invalid file was simpler, but one typing error on all
 
 **Cost.** A replica that cannot read `replica.toml` at a SIGHUP accepts no admin key until it can.
 
-**Not covered.** The keys are each machine's own. One that is rolled back to before the revocation accepts the key again, until its file is corrected.
+## A rolled-back machine
+
+Another tester read that a machine which is rolled back to before the revocation accepts the key again, and that a revocation on five of six replicas changes nothing. Replicas now report their keys, and
+each accepts one only while more replicas list it than lack it, by their last reports. A veto by any one replica would have let a rolled-back machine block a new key.
+`test_rolled_back_machine_neither_reinstates_a_key_nor_blocks_a_new_one` fails with 0.3. A key that only a minority lists no longer works.

@@ -13,6 +13,6 @@ That holds for any design whose clients trust nothing else, and is the reason fo
 **The attempt.** [A check in the client](K1.md) needs no key, and was built: a device refused a directory whose epochs were lower. On real processes it locked devices out of the true directory after an
 abandoned `restore`, and did not protect those that kept running.
 
-**What closes it.** A new root of trust: `sign-network --replace-signing-key`, and the new `network.toml` for the clients. A network that has ever signed a history must take that step, because it refuses an unsigned one.
+**What closes it.** A new root of trust: a new signing key, in a new `network.toml` for every client. A network that has ever signed a history must take that step, because it refuses an unsigned one.
 
 Stale replicas that only uninformed clients reach are a limit even with the key: [the proof](../decisions/signed-history.md#what-no-design-can-close) uses only equal inputs.

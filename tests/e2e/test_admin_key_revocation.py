@@ -1,5 +1,6 @@
 """SIGHUP revokes an admin key that replica.toml no longer lists, whatever else it rejects."""
 
+import re
 from collections.abc import Callable
 from pathlib import Path
 
@@ -59,3 +60,14 @@ def test_invalid_replica_file_delays_no_key_rotation(tmp_path: Path) -> None:
         FAULTS["syntax_error"](replica)
         assert not is_reload_accepted(replica)
         run_successfully("confirm-network", "--config", valid_config_file)
+
+
+def test_rolled_back_machine_neither_reinstates_a_key_nor_blocks_a_new_one(tmp_path: Path) -> None:
+    with Cluster(tmp_path) as cluster:
+        table = run_successfully("create-admin-key", "--out", tmp_path / "new.toml")
+        for replica in cluster.replicas[1:]:
+            text = replica.config_file.read_text()
+            replica.config_file.write_text(re.sub(r'\n\[admin_keys\]\s+"admin".*', table, text))
+        start_replicas(cluster.replicas)
+        assert is_authorized(Admin(tmp_path, tmp_path / "new.toml"))
+        assert not is_authorized(Admin(tmp_path))

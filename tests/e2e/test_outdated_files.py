@@ -8,10 +8,10 @@ import tomllib
 from pathlib import Path
 
 from administration import Admin
-from cluster import Cluster, kill_replicas, start_replicas
+from cluster import CLIENT_PORT, Cluster, kill_replicas, start_replicas
 from driver import Network, run_successfully, wait_until
 from test_histories import create_backup, make_restore_command
-from test_resize import remove_replicas
+from test_resize import remove_replicas, request_addition
 from test_rosters import (SUPERNODE_COUNT, get_config_file, kill_nodes, start_takeover,
                           wait_for_coverage)
 
@@ -75,3 +75,11 @@ def test_restore_voids_the_tokens_that_its_backup_holds(cluster: Cluster) -> Non
     assert peer.try_command("sign_in", user="user1", token=token).get("error") == "invalid_token"
     peer.run_command("sign_in", user="user1",
                      token=admin.run_command("issue-token", "user1")["token"])
+
+
+def test_repeated_addition_corrects_the_list_of_a_replica_that_has_joined(cluster: Cluster) -> None:
+    joined, _ = request_addition(cluster, 5)
+    start_replicas([joined])
+    run_successfully("add-replicas", "--config", cluster.replicas[0].config_file, "--dir",
+                     cluster.directory / "second", "--replica", f"{joined.host}:{CLIENT_PORT}")
+    wait_until(lambda: joined.get_metric("replicas") == 4)

@@ -272,7 +272,7 @@ class Replica {
   void publish_admin_keys() {
     auto keys = std::make_shared<DirectoryKeys>(*service_.keys.load());
     keys->admin_keys = loaded_config_.admin_keys;
-    service_.keys.store(keys);
+    set_keys(keys);
     std::vector<std::string> names;
     std::ranges::transform(keys->admin_keys, std::back_inserter(names), &AdminKey::name);
     log_event("admin_keys_loaded", {{"names", names}});

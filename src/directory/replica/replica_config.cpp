@@ -36,7 +36,7 @@ network = {network}
 key_dir = {key_dir}
 # A replica rebuilds data_dir from the other replicas if it is lost.
 data_dir = {data_dir}
-# Holds a lock and Unix sockets.
+# Holds a lock, Unix sockets, and records that must outlast data_dir: keep it on a disk.
 runtime_dir = {runtime_dir}
 
 # Where this replica dials each replica: the port given, and the next two.

@@ -128,7 +128,11 @@ std::vector<fs::path> add_replicas(const fs::path& config_file,
     serving_config.peer_addresses.resize(previous_count);
     set_service_suspended(serving_config, true);
   }
-  send_request(resolved_config, recovery::make_replica_range(previous_count), request);
+  // These include the added replicas that have started since an earlier run with another list.
+  send_request(
+      resolved_config,
+      view.get_reachable_replicas() & recovery::make_replica_range(request.replica_count()),
+      request);
   // Only now may they start: the count can rise without a replica that lacks their addresses.
   return install_added_replica_files(added);
 }

@@ -4,6 +4,7 @@
 
 #include "directory/disk/data_directory.hpp"
 #include "directory/recovery/history.hpp"
+#include "wire/codec.hpp"
 
 namespace cedarline::directory {
 namespace {
@@ -43,6 +44,26 @@ const recovery::KeyStatus& find_newest_report(const ReportedKeys& reported_keys,
   return *newest;
 }
 
+std::uint64_t get_admin_key_id(const AdminKey& key) {
+  return wire::Reader(key.public_key).read<std::uint64_t>();
+}
+
+/// Returns the own keys that more replicas list than lack. So a minority of machines that are
+/// rolled back neither reinstates a revoked key nor blocks a new one.
+std::vector<AdminKey> select_admin_keys(std::vector<AdminKey> keys,
+                                        const ReportedKeys& other_reports) {
+  std::erase_if(keys, [&](const AdminKey& key) {
+    int margin = 1;
+    for (const recovery::KeyStatus& report : other_reports) {
+      if (!report.generation_ids().empty()) {
+        margin += std::ranges::count(report.admin_key_ids(), get_admin_key_id(key)) > 0 ? 1 : -1;
+      }
+    }
+    return margin <= 0;
+  });
+  return keys;
+}
+
 }  // namespace
 
 StoredKeyReports::StoredKeyReports(const std::filesystem::path& runtime_directory)
@@ -75,6 +96,9 @@ recovery::KeyStatus describe_keys(const DirectoryKeys& keys) {
   for (const KeyGeneration& generation : keys.generations) {
     status.add_generation_ids(generation.id);
   }
+  for (const AdminKey& key : keys.admin_keys) {
+    status.add_admin_key_ids(get_admin_key_id(key));
+  }
   return status;
 }
 
@@ -97,7 +121,9 @@ bool RetiredKeyFilter::update_keys(const std::shared_ptr<const DirectoryKeys>& l
     }
   }
   const recovery::KeyStatus& newest = find_newest_report(reported_keys_, view);
+  std::vector<AdminKey> admin_keys = select_admin_keys(loaded_keys->admin_keys, reported_keys_);
   if (loaded_keys == loaded_keys_ && has_same_keys(newest, newest_status_) &&
+      std::ranges::equal(admin_keys, keys_.admin_keys, {}, get_admin_key_id, get_admin_key_id) &&
       has_same_reports(newer_reports, status_.newer_reports())) {
     return false;
   }
@@ -105,6 +131,7 @@ bool RetiredKeyFilter::update_keys(const std::shared_ptr<const DirectoryKeys>& l
   newest_status_ = newest;
   keys_ = *loaded_keys;
   status_ = describe_keys(keys_);
+  keys_.admin_keys = std::move(admin_keys);
   *status_.mutable_newer_reports() = std::move(newer_reports);
   if (newest.network_serial() <= keys_.network_serial) {
     return true;
