@@ -18,6 +18,8 @@ constexpr Duration notice_wait_max = 1s;
 constexpr Duration notice_poll_interval = 10ms;
 /// Above the error of any date that an attempt can get.
 constexpr Duration date_error_max = 16s;
+/// Only a new history gives the user more epochs.
+constexpr Duration exhausted_epochs_retry_after = 1h;
 
 std::optional<proto::Command> build_migration(const crypto::Suite& suite, UserId user,
                                               const PasswordVerifier& verifier,
@@ -75,6 +77,9 @@ std::optional<Failure> find_ownership_failure(const ReplicatedState& state,
                                               const PendingSignIn& sign_in, const SessionRow* row,
                                               const std::optional<LogDate>& date) {
   const bool is_current = row != nullptr && row->session_id == sign_in.session.id;
+  if (sign_in.new_device_id && !is_current && row != nullptr && state.has_exhausted_epochs(*row)) {
+    return Failure{ErrorCode::rate_limited, exhausted_epochs_retry_after};
+  }
   if (sign_in.new_device_id && (!is_current || sign_in.clock_era != date->era)) {
     return Failure{ErrorCode::challenge_expired};
   }

@@ -76,7 +76,7 @@ TEST(EpochRangeTest, LastLoginIsRevokedWithinTheRangeAndNoneFollows) {
   const auto expect_refused_login = [&] {
     test::SessionDevice& device = world.add_device();
     const Reply reply = device.run_command(world.make_sign_in("ann"));
-    EXPECT_EQ(test::get_error_code(reply), ErrorCode::unavailable);
+    EXPECT_EQ(test::get_error_code(reply), ErrorCode::rate_limited);
   };
   expect_refused_login();
   EXPECT_TRUE(world.can_ring(last_device));
