@@ -49,3 +49,21 @@ a disk that loses the sound store at a restart makes the same choice.
 - With one replica stopped and one store downloaded, no certificate arises, so the log grows to the limits above and `backup` needs `--allow-unconfirmed`.
 - A last store that fails rule 1 is refused, like one with a wrong checksum. The operator uses `recover` with an older store, or `restore`.
 - The commit record has format version 4, which 0.2 does not read. Older records open, and their digest is trusted until the first comparison.
+
+## A retained checkpoint, tried
+
+The open case needs a wrongly applied entry and the loss of every other store that could follow the log, so a majority of the replicas is faulty or outdated.
+
+**What no design detects.** Let the machine's fault repeat, as a stuck bit or a bad build does. Every second application there gives the same wrong result, and no other machine has the state before the entry.
+Its disk and messages are then those of a sound last store, which must serve, or one lost store beside one stopped replica would be an outage. For the same reason, nothing but an operator can choose between two stores that differ.
+
+**A fault that does not repeat** can be found by replaying the log on a checkpoint of the last certificate. The commit "Try a checkpoint at each digest request" keeps such checkpoints. One replica on a disk, with 50,000 accounts,
+2,000 sign-ins, 100 writes and 200 permits a second for 20 s, three times each, alternately, on four cores of a loaded machine:
+
+| | Written by the replica's process | Sign-in at p90 | Table files at the end |
+|---|---|---|---|
+| Without | 9.0 to 9.1 MB | 28 to 34 ms | 3 |
+| With | 43.0 to 43.1 MB | 37 to 38 ms | 6 to 8 |
+
+Each checkpoint flushes the store on the thread that applies the log, every 5 s, and every 250 ms while clients wait for a comparison. The commit was reverted for those 4.7 times the writes, which every directory would pay for a case beyond
+the promise. The replay itself was not built. It would also take a store back behind the position that it has reported, on which trimming and formations rely. The case stays open.

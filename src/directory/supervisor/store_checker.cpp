@@ -105,11 +105,6 @@ bool StoreChecker::apply_digest_entry(const etcd::Entry& entry) {
     store_.commit_revision(Revision{entry.revision});
   }
   if (own_report) {
-    // A trial: once a certificate covers it, a last store could be rebuilt from this and the log.
-    if (std::filesystem::exists(state_.data_directory.get_root() / "keep-checkpoints")) {
-      store_.write_checkpoint(state_.data_directory.reset_scratch_path(
-          fmt::format("checkpoint-{}", state_.integrity_counters.digest_confirmation_count % 2)));
-    }
     state_.append_entry(encode_digest_entry(*own_report));
   }
   return digest_entry.has_value();
