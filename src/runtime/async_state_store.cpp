@@ -23,7 +23,9 @@ AsyncStateStore::AsyncStateStore(EventLoop& loop, const std::filesystem::path& d
                                                     timer->set_deadline(read_boot_clock());
                                                   }
                                                 });
-                                              })) {}
+                                              })) {
+  files_->preload_records();
+}
 
 AsyncStateStore::~AsyncStateStore() {
   if (shutdown_deadline_ != no_deadline && !files_->finish_writes(shutdown_deadline_)) {

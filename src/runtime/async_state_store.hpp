@@ -8,7 +8,8 @@
 
 namespace cedarline::runtime {
 
-/// A FileStateStore whose commits complete on an event loop, which so never waits for the disk.
+/// A FileStateStore whose commits complete on an event loop, and whose records are in memory, so
+/// that the loop never waits for the disk.
 class AsyncStateStore final : public overlay::StateStore {
  public:
   /// `after_callback` follows the callbacks of commits, which are inputs of the peer.

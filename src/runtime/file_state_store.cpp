@@ -102,7 +102,44 @@ void FileStateStore::report_warning(const std::string& message) const {
   }
 }
 
+FileStateStore::FileContents FileStateStore::read_record(StateKey key) const {
+  const std::filesystem::path path = get_path(key);
+  FileContents file;
+  std::optional<std::string> contents;
+  try {
+    contents = read_file(path);
+  } catch (const std::system_error& error) {
+    if (key == StateKey::session || key == StateKey::network) {
+      return {.error = std::current_exception()};
+    }
+    file.warning = std::string(error.what()) + "; the file counts as absent";
+    contents.emplace();
+  }
+  if (!contents) {
+    return file;
+  }
+  const ByteView bytes = as_byte_view(*contents);
+  const ByteView record = bytes.first(bytes.size() - std::min(bytes.size(), digest_size));
+  if (std::ranges::equal(compute_digest(record), bytes.subspan(record.size()))) {
+    file.record = to_bytes(record);
+  } else if (key == StateKey::session) {
+    file.warning = path.string() + " is corrupt, so the session cannot be resumed; sign in again";
+  } else if (key == StateKey::presence) {
+    file.warning = path.string() + " is corrupt, so the presence is invisible until set_presence";
+    file.record = Bytes{invalid_format_version};
+  }
+  return file;
+}
+
+void FileStateStore::preload_records() {
+  const std::scoped_lock lock(mutex_);
+  for (const StateKey key : write_order) {
+    slots_[to_underlying(key)].file = read_record(key);
+  }
+}
+
 std::optional<Bytes> FileStateStore::load_record(StateKey key) {
+  std::optional<FileContents> file;
   {
     const std::scoped_lock lock(mutex_);
     const Slot& slot = slots_[to_underlying(key)];
@@ -110,35 +147,18 @@ std::optional<Bytes> FileStateStore::load_record(StateKey key) {
         (key != StateKey::presence || slot.renamed_count == slot.requested_count)) {
       return slot.record == Bytes() ? std::nullopt : slot.record;
     }
+    file = slot.file;
   }
-  const std::filesystem::path path = get_path(key);
-  std::optional<std::string> contents;
-  try {
-    contents = read_file(path);
-  } catch (const std::system_error& error) {
-    if (key == StateKey::session || key == StateKey::network) {
-      throw;
-    }
-    if (key != StateKey::presence) {
-      report_warning(std::string(error.what()) + "; the file counts as absent");
-    }
-    contents.emplace();
+  if (!file) {
+    file = read_record(key);
   }
-  if (!contents) {
-    return std::nullopt;
+  if (file->error) {
+    std::rethrow_exception(file->error);
   }
-  const ByteView bytes = as_byte_view(*contents);
-  const ByteView record = bytes.first(bytes.size() - std::min(bytes.size(), digest_size));
-  if (std::ranges::equal(compute_digest(record), bytes.subspan(record.size()))) {
-    return to_bytes(record);
+  if (!file->warning.empty()) {
+    report_warning(file->warning);
   }
-  if (key == StateKey::session) {
-    report_warning(path.string() + " is corrupt, so the session cannot be resumed; sign in again");
-  } else if (key == StateKey::presence) {
-    report_warning(path.string() + " is corrupt, so the presence is invisible until set_presence");
-    return Bytes{invalid_format_version};
-  }
-  return std::nullopt;
+  return std::move(file->record);
 }
 
 bool FileStateStore::store_record(StateKey key, ByteView record) {
@@ -313,6 +333,9 @@ bool FileStateStore::write_record(StateKey key, std::unique_lock<std::mutex>& lo
   if (!is_renamed) {
     slot.renamed_count = previous_count;
     return false;
+  }
+  if (slot.file) {
+    slot.file = {.record = record.empty() ? std::nullopt : std::optional(record)};
   }
   return !is_durable || try_unlocked(lock, [&] { sync_directory(directory_); });
 }

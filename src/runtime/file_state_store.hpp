@@ -2,6 +2,7 @@
 
 #include <array>
 #include <condition_variable>
+#include <exception>
 #include <filesystem>
 #include <functional>
 #include <mutex>
@@ -33,6 +34,10 @@ class FileStateStore final : public overlay::StateStore {
   explicit FileStateStore(const std::filesystem::path& directory, WarningCallback on_warning = {},
                           std::function<void()> on_progress = {});
 
+  /// Reads every file, and from then on keeps a copy of each, so that load_record never waits for
+  /// the disk. Call it before the first write.
+  void preload_records();
+
   /// A corrupt record is absent, with a warning if it is the session, and so is an unreadable
   /// cache. A corrupt or unreadable presence is returned as an invalid record, because an absent
   /// one means `online`. Throws std::system_error if the session or the network cannot be read.
@@ -57,7 +62,16 @@ class FileStateStore final : public overlay::StateStore {
   bool finish_writes(TimePoint deadline);
 
  private:
+  struct FileContents {
+    std::optional<Bytes> record;
+    /// load_record reports or throws these.
+    std::string warning;
+    std::exception_ptr error;
+  };
+
   struct Slot {
+    /// Set from preload_records on.
+    std::optional<FileContents> file;
     /// Set from the request until the end of the write; of the session and the presence, until a
     /// write fails; of a user's cache, until one succeeds.
     std::optional<Bytes> record;
@@ -76,6 +90,7 @@ class FileStateStore final : public overlay::StateStore {
   };
 
   std::filesystem::path get_path(overlay::StateKey key) const;
+  FileContents read_record(overlay::StateKey key) const;
   void report_warning(const std::string& message) const;
   void queue_write(overlay::StateKey key, ByteView record, bool is_durable, TimePoint deadline);
   /// Requires `mutex_`.

@@ -122,7 +122,14 @@ void create_private_directory(const std::filesystem::path& directory) {
   create_directory_durably(directory, 0700);
 }
 
-DirectoryLock::DirectoryLock(const std::filesystem::path& directory, Duration timeout) {
+DirectoryLock::~DirectoryLock() {
+  if (getpid() == owner_pid_) {
+    flock(lock_file_.get(), LOCK_UN);
+  }
+}
+
+DirectoryLock::DirectoryLock(const std::filesystem::path& directory, Duration timeout)
+    : owner_pid_(getpid()) {
   create_private_directory(directory);
   const std::filesystem::path path = directory / "lock";
   lock_file_ = Descriptor(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));

@@ -50,9 +50,15 @@ class DirectoryLock {
   /// Throws InputError if another process holds the lock for longer than `timeout`.
   explicit DirectoryLock(const std::filesystem::path& directory,
                          Duration timeout = process_exit_timeout);
+  DirectoryLock(const DirectoryLock&) = delete;
+  DirectoryLock& operator=(const DirectoryLock&) = delete;
+  /// Releases the lock although a forked child has a copy of the descriptor. In that child, it
+  /// releases nothing.
+  ~DirectoryLock();
 
  private:
   Descriptor lock_file_;
+  pid_t owner_pid_;
 };
 
 }  // namespace cedarline::runtime

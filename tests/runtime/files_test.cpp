@@ -1,5 +1,10 @@
 #include "runtime/files.hpp"
 
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+
 #include <gtest/gtest.h>
 
 #include "base/result.hpp"
@@ -36,6 +41,29 @@ TEST(DirectoryLock, ExcludesASecondHolder) {
   EXPECT_THROW(DirectoryLock(root.get_path(), 0s), InputError);
   lock.reset();
   EXPECT_NO_THROW(DirectoryLock(root.get_path(), 0s));
+}
+
+TEST(DirectoryLock, ForkedChildNeitherKeepsNorReleasesIt) {
+  const test::TemporaryDirectory root;
+  std::optional<DirectoryLock> lock(root.get_path());
+  const pid_t releasing_child = fork();
+  if (releasing_child == 0) {
+    lock.reset();
+    _exit(0);
+  }
+  ASSERT_EQ(waitpid(releasing_child, nullptr, 0), releasing_child);
+  EXPECT_THROW(DirectoryLock(root.get_path(), 0s), InputError);
+
+  const pid_t idle_child = fork();
+  if (idle_child == 0) {
+    pause();
+    _exit(0);
+  }
+  ASSERT_GT(idle_child, 0);
+  lock.reset();
+  EXPECT_NO_THROW(DirectoryLock(root.get_path(), 0s));
+  kill(idle_child, SIGKILL);
+  waitpid(idle_child, nullptr, 0);
 }
 
 TEST(FileStateStore, KeepsRecordsAndIgnoresCorruptOnes) {

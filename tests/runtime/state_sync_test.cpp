@@ -127,6 +127,22 @@ TEST(StateSync, EmptyRecordNeedsNoNewFile) {
   EXPECT_FALSE(std::filesystem::exists(files.root.get_path() / "session"));
 }
 
+// A read that the absence of the files does not affect cannot wait for a hung disk either.
+TEST(StateSync, LoopReadsNoFileAfterTheStart) {
+  AsyncStore files;
+  ASSERT_EQ(files.commit_record(StateKey::display_names, {1}, 1min), std::nullopt);
+  ASSERT_EQ(files.commit_record(StateKey::installation, {2}, 1min), std::nullopt);
+  files.reopen_store();
+  ASSERT_EQ(files.commit_record(StateKey::contacts, {3}, 1min), std::nullopt);
+  ASSERT_EQ(files.commit_record(StateKey::installation, {}, 1min), std::nullopt);
+  for (const char* name : {"display-names", "contacts"}) {
+    std::filesystem::remove(files.root.get_path() / name);
+  }
+  EXPECT_EQ(files.store->load_record(StateKey::display_names), Bytes{1});
+  EXPECT_EQ(files.store->load_record(StateKey::contacts), Bytes{3});
+  EXPECT_EQ(files.store->load_record(StateKey::installation), std::nullopt);
+}
+
 TEST(StateSync, UnreadableCacheIsAbsent) {
   const test::TemporaryDirectory root;
   for (const char* name : {"contacts", "supernode-cache", "uptime-history"}) {
