@@ -128,6 +128,8 @@ std::vector<BatchHeader> ReplicatedState::apply_entry(TimePoint now, Revision re
         continue;
       } else if (const auto* sign_in = std::get_if<SignInCommand>(&command)) {
         apply_sign_in(*sign_in, parsed.headers[index].replica_index);
+      } else if (message->has_login_revocation()) {
+        apply_revoking_command(now, *message);
       } else {
         apply_command(now, std::get<proto::Command>(command));
       }
@@ -301,6 +303,29 @@ void ReplicatedState::apply_repeated_sign_in(SessionRow& row, const SignInComman
   if (row.hint == LocationHint{}) {
     row.hint = command.hint;
     sessions_.put_row(row);
+  }
+}
+
+void ReplicatedState::apply_revoking_command(TimePoint now, const proto::Command& command) {
+  const UserId user{command.user()};
+  const auto get_row_epoch = [&] {
+    const SessionRow* row = sessions_.find_row(user);
+    return row != nullptr ? row->epoch : 0;
+  };
+  const std::uint32_t previous_epoch = get_row_epoch();
+  apply_command(now, command);
+  if (get_row_epoch() == previous_epoch) {
+    return;
+  }
+  auto login = login_times_.find_login(user);
+  const proto::LoginRevocation& revocation = command.login_revocation();
+  if (const LogDate date{clock_.get_era(), Duration(revocation.time_ns())};
+      revocation.clock_era() != 0 && revocation.clock_era() == date.era &&
+      (!login || login->date < date)) {
+    login = {.date = date};
+  }
+  if (login) {
+    login_times_.record_login(user, login->date, /*installation_id=*/0, login->date_error_ms);
   }
 }
 

@@ -101,6 +101,8 @@ class ReplicatedState {
   void advance_epoch(SessionRow& row, const SignInCommand& command);
   void apply_repeated_sign_in(SessionRow& row, const SignInCommand& command);
   void apply_command(TimePoint now, const proto::Command& command);
+  /// For a command with a proto::LoginRevocation.
+  void apply_revoking_command(TimePoint now, const proto::Command& command);
   void apply_session_command(TimePoint now, UserId user, const proto::Command& command);
   void apply_hint_update(SessionRow& row, const proto::Command& command);
   void apply_roster_command(const proto::RosterCommand& command);

@@ -37,6 +37,11 @@ bool TokenService::handle_request(TimePoint now, const Requester& requester,
   }
   proto::Command command;
   command.set_user(to_underlying(crypto::derive_user_id(request.user_name())));
+  if (part.purpose() == proto::RESET_PASSWORD) {
+    // Without a date, because the sign_in that follows a reset may have been given together with
+    // it.
+    command.mutable_login_revocation();
+  }
   proto::TokenUse& use = *command.mutable_use_token();
   use.set_user_name(request.user_name());
   use.set_purpose(part.purpose());

@@ -35,6 +35,52 @@ class SessionEndCauseTest : public RevocationWorld {
   WholePeer* device_ = nullptr;
 };
 
+TEST_F(SessionEndCauseTest, StoppedDeviceReportsAnOperatorsSignOut) {
+  device_->kill_process();
+  ASSERT_TRUE(admin.run_operation(&Operation::mutable_sign_out, "ann"));
+  expect_start_to_report_superseded();
+}
+
+TEST_F(SessionEndCauseTest, StoppedDeviceReportsASuspensionThatWasLifted) {
+  device_->kill_process();
+  ASSERT_TRUE(admin.run_operation(&Operation::mutable_suspend_account, "ann"));
+  ASSERT_TRUE(admin.run_operation(&Operation::mutable_reinstate_account, "ann"));
+  expect_start_to_report_superseded();
+}
+
+TEST_F(SessionEndCauseTest, StoppedDeviceReportsAPasswordReset) {
+  device_->kill_process();
+  const std::string token = directory::generate_token(cluster.random);
+  Operation operation;
+  operation.set_user_name("ann");
+  *operation.mutable_issue_token()->mutable_token_hash() =
+      as_string_view(directory::hash_token(cluster.suite, token));
+  operation.mutable_issue_token()->set_lifetime_seconds(3600);
+  ASSERT_TRUE(admin.run_operation(operation));
+  ASSERT_FALSE(
+      add_peer()
+          .run_command(
+              {.kind = reset_password, .user = "ann", .new_password = "new", .token = token})
+          .error);
+  expect_start_to_report_superseded();
+}
+
+TEST_F(SessionEndCauseTest, RetriedSignInDoesNotUndoALaterSignOutByTheOperator) {
+  WholePeer& other_device = add_peer();
+  cut_off_peer(other_device);
+  ASSERT_EQ(get_outcome(other_device.run_command(make_sign_in("ann"))), ErrorCode::unavailable);
+  ASSERT_TRUE(admin.run_operation(&Operation::mutable_sign_out, "ann"));
+  network.filter = nullptr;
+  EXPECT_FALSE(wait_until_signed_in(other_device, 1min));
+  EXPECT_EQ(get_last_refusal(other_device), ErrorCode::superseded);
+  EXPECT_EQ(get_outcome(other_device.run_command(make_sign_in("ann"))), ok);
+}
+
+TEST_F(SessionEndCauseTest, SignInThatDirectlyFollowsAnOperatorsSignOutSucceeds) {
+  ASSERT_TRUE(admin.run_operation(&Operation::mutable_sign_out, "ann"));
+  EXPECT_EQ(get_outcome(add_peer().run_command(make_sign_in("ann"))), ok);
+}
+
 TEST_F(SessionEndCauseTest, OwnCancelledSignInIsNoTakeover) {
   // The challenge arrives, but neither the grant nor the notice.
   network.filter = [this](const Packet& packet) {
