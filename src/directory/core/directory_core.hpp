@@ -50,7 +50,11 @@ struct DirectoryCore {
     }
     const bool has_due_notice = notifier.handle_entry(now, headers, state.take_takeovers());
     const bool has_due_directive = rosters.handle_entry(now, state.take_roster_events());
-    if ((has_due_notice || has_due_directive) && requests.empty()) {
+    const std::vector<proto::Command> expiries = state.take_expiries();
+    for (const proto::Command& command : expiries) {
+      proposer.propose_command(now, command);
+    }
+    if ((has_due_notice || has_due_directive || !expiries.empty()) && requests.empty()) {
       requests.resize(1);
     }
     for (std::size_t index = 0; index < requests.size(); ++index) {

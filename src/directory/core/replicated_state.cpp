@@ -166,6 +166,7 @@ void ReplicatedState::advance_clocks(TimePoint now, const BatchHeader& header) {
   if (service_time_ >= next_maintenance_time_ || clock_.is_snapshot_outdated()) {
     next_maintenance_time_ = service_time_ + maintenance_interval;
     permits_.erase_expired(now);
+    collect_expiries();
     pool_.expire_reports(sessions_.size());
     proto::PoolSnapshot snapshot = pool_.create_snapshot();
     snapshot.set_replica_index(replica_index_);
@@ -243,7 +244,7 @@ void ReplicatedState::apply_sign_in(const SignInCommand& command, std::uint8_t p
   row.hint = command.hint;
   row.hint_sequence = 0;
   row.previous_write_sequence = static_cast<std::uint8_t>(std::exchange(row.write_sequence, 0));
-  if (stored != nullptr && stored->session_id != 0 &&
+  if (stored != nullptr && stored->may_have_process() &&
       (stored->hint != LocationHint{} || pool_.get_supernode_count() > 0)) {
     takeovers_.record_takeover(sessions_, *stored, row,
                                is_resume ? std::optional(proposer_index) : std::nullopt,
@@ -260,6 +261,7 @@ bool ReplicatedState::has_exhausted_epochs(const SessionRow& row) const {
 
 void ReplicatedState::raise_login_epoch(SessionRow& row, std::uint64_t installation_id) {
   const bool is_first_login = row.epoch == 0;
+  replacements_.erase_user(row.user);
   row.epoch = std::max(row.epoch, epoch_floor_) + 1;
   rosters_.start_fence({row.user, row.epoch, get_installation_tag(installation_id)},
                        is_first_login);
@@ -268,6 +270,32 @@ void ReplicatedState::raise_login_epoch(SessionRow& row, std::uint64_t installat
 void ReplicatedState::revoke_session(SessionRow& row) {
   raise_login_epoch(row);
   end_session(row);
+}
+
+void ReplicatedState::collect_expiries() {
+  // A suspended service applies no extension.
+  if (suspension_.is_suspended) {
+    replacements_.extend_all_deadlines(service_time_);
+  }
+  for (const UserId user : replacements_.take_overdue_users(service_time_)) {
+    proto::Command& command = expiries_.emplace_back();
+    command.set_user(to_underlying(user));
+    command.set_expire_certificate(sessions_.find_row(user)->epoch);
+  }
+}
+
+// As after a sign-out, nobody sees a newer session. So the call of a device that has only lost its
+// path to the directory goes on.
+void ReplicatedState::expire_certificate(UserId user, std::uint32_t login_epoch) {
+  if (!replacements_.has_user(user) || sessions_.find_row(user)->epoch != login_epoch) {
+    return;
+  }
+  replacements_.erase_user(user);
+  if (SessionRow row = *sessions_.find_row(user); row.session_id != 0) {
+    raise_login_epoch(row);
+    row.session_id = 0;
+    sessions_.put_row(row);
+  }
 }
 
 void ReplicatedState::advance_epoch(SessionRow& row, const SignInCommand& command) {
@@ -356,6 +384,10 @@ void ReplicatedState::apply_command(TimePoint now, const proto::Command& command
     apply_verifier_migration(user, command.migrate_verifier());
     return;
   }
+  if (command.has_expire_certificate()) {
+    expire_certificate(user, command.expire_certificate());
+    return;
+  }
   if (command.has_bind_device_key()) {
     apply_owner_change(user, command.bind_device_key());
     return;
@@ -414,6 +446,9 @@ void ReplicatedState::apply_session_command(TimePoint now, UserId user,
         accounts_.put_account(user, *account);
       }
       break;
+    case proto::Command::kExtendCertificate:
+      replacements_.extend_deadline(service_time_, user);
+      return;
     case proto::Command::kStorePresence:
       apply_chosen_presence(row, command);
       break;
@@ -506,7 +541,7 @@ std::uint32_t ReplicatedState::revoke_login(UserId user, const Account& account)
     inboxes_.erase_inbox(user);
   }
   row.has_unread_inbox = inboxes_.has_unread_entries(user) ? 1 : 0;
-  if (replaced.session_id != 0) {
+  if (replaced.may_have_process()) {
     takeovers_.record_takeover(sessions_, replaced, row, std::nullopt, /*has_certificate=*/true);
   } else if (stored != nullptr && pool_.get_supernode_count() > 0) {
     takeovers_.record_login_after_sign_out(row);
@@ -628,6 +663,9 @@ void ReplicatedState::apply_write(SessionRow& row, const proto::Command& command
   if (try_replace_verifier(account, command.change_verifier())) {
     row.owner_id = command.change_verifier().owner_id();
     account.void_token_logins();
+    if (command.change_verifier().limits_certificate()) {
+      replacements_.add_user(service_time_, row.user);
+    }
     // Voids the challenges that were issued for the old password.
     ++row.generation;
     is_changed = true;

@@ -13,6 +13,7 @@
 #include "directory/core/log_clock.hpp"
 #include "directory/core/login_times.hpp"
 #include "directory/core/permit_table.hpp"
+#include "directory/core/replacement_table.hpp"
 #include "directory/core/session_table.hpp"
 #include "directory/core/supernode_pool.hpp"
 #include "directory/core/suspension.hpp"
@@ -36,6 +37,8 @@ class ReplicatedState {
   /// On the thread of apply_entry.
   std::vector<Takeover> take_takeovers() { return takeovers_.take_takeovers(); }
   RosterEvents take_roster_events() { return std::exchange(roster_events_, {}); }
+  /// Returns the commands that expire the overdue certificates.
+  std::vector<proto::Command> take_expiries() { return std::exchange(expiries_, {}); }
   /// Held around any other write to the store.
   [[nodiscard]] std::unique_lock<std::shared_mutex> lock_for_writing() {
     is_writer_waiting_ = true;
@@ -52,6 +55,7 @@ class ReplicatedState {
   }
   const AccountStore& get_accounts() const { return accounts_; }
   const SessionTable& get_sessions() const { return sessions_; }
+  const ReplacementTable& get_replacements() const { return replacements_; }
   const InboxStore& get_inboxes() const { return inboxes_; }
   const PermitTable& get_permits() const { return permits_; }
   const SupernodePool& get_pool() const { return pool_; }
@@ -98,6 +102,8 @@ class ReplicatedState {
   void raise_login_epoch(SessionRow& row, std::uint64_t installation_id = 0);
   /// Ends the login, and leaves the user without a session.
   void revoke_session(SessionRow& row);
+  void collect_expiries();
+  void expire_certificate(UserId user, std::uint32_t login_epoch);
   void advance_epoch(SessionRow& row, const SignInCommand& command);
   void apply_repeated_sign_in(SessionRow& row, const SignInCommand& command);
   void apply_command(TimePoint now, const proto::Command& command);
@@ -132,6 +138,8 @@ class ReplicatedState {
   AccountStore accounts_;
   SessionTable sessions_;
   InboxStore inboxes_{store_, accounts_, sessions_};
+  ReplacementTable replacements_{store_};
+  std::vector<proto::Command> expiries_;
   PermitTable permits_;
   SupernodePool pool_;
   LoginTimes login_times_;

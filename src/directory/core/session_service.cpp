@@ -312,6 +312,9 @@ proto::Command SessionService::build_command(TimePoint now,
       command.set_chosen_presence(request.chosen_presence());
       command.set_invisibility_version(request.invisibility_version());
       break;
+    case Request::kExtendCertificate:
+      command.mutable_extend_certificate();
+      break;
     case Request::kGetPermit:
       command.mutable_record_permit();
       command.set_call_party(request.get_permit().caller());
@@ -356,6 +359,7 @@ proto::VerifierChange SessionService::build_verifier_change(
   verifier_change.set_old_verifier(derive_verifier(change.old_proof()));
   verifier_change.set_new_verifier(derive_verifier(change.new_proof()));
   verifier_change.set_password_salt(change.new_salt());
+  verifier_change.set_limits_certificate(change.limits_certificate());
   verifier_change.set_owner_id(
       context_.authority.derive_owner_id(change.device_id(), change.resume_token()));
   return verifier_change;
@@ -426,6 +430,11 @@ void SessionService::answer_request(TimePoint now, const PendingSessionRequest& 
   } else if (row == nullptr || row->get_epoch() < Epoch{request.epoch()}) {
     // The state was restored from a backup that is older than the session.
     context_.sender.send_failure(pending.requester, {ErrorCode::not_signed_in});
+  } else if (row->has_expired_certificate() && row->get_epoch() == Epoch{request.epoch()}) {
+    context_.sender.send_failure(
+        pending.requester,
+        {.code = ErrorCode::not_signed_in,
+         .is_outcome_unknown = is_write(request) && !is_write_unapplied(*row, request)});
   } else if (row->session_id != pending.session.id) {
     context_.sender.send_failure(
         pending.requester,
@@ -497,6 +506,9 @@ SessionService::Outcome SessionService::evaluate_request(TimePoint now,
       return add_log_time(evaluate_permit(row, request.get_permit()));
     case Request::kGetLocation:
       return find_location(row.user, UserId{request.get_location()}).map(add_log_time);
+    case Request::kExtendCertificate:
+      response.set_needs_replacement(context_.state.get_replacements().has_user(row.user));
+      return response;
     case Request::kChangePassword:
       return evaluate_password_change(now, pending, row);
     case Request::kDeleteAccount:

@@ -24,7 +24,7 @@ struct alignas(64) SessionRow {
   UserId user{};
   /// Identifies the device that may resume; 0 after a sign-out.
   std::uint64_t owner_id = 0;
-  /// Identifies the current session; 0 after a sign-out.
+  /// Identifies the current session; 0 after a sign-out, or the expiry of the certificate.
   std::uint64_t session_id = 0;
   /// The login epoch. Only ReplicatedState::raise_login_epoch changes it.
   std::uint32_t epoch = 0;
@@ -56,6 +56,10 @@ struct alignas(64) SessionRow {
   Epoch get_epoch() const {
     return make_epoch(session_id == 0 && epoch > 0 ? epoch - 1 : epoch, resume_counter);
   }
+
+  /// The owner has missed its replacement. It can still resume, and its call may be running.
+  bool has_expired_certificate() const { return session_id == 0 && owner_id != 0; }
+  bool may_have_process() const { return session_id != 0 || owner_id != 0; }
 
   /// Returns whether a process with `session_epoch` is the current one, or may resume after it.
   bool accepts_epoch(Epoch session_epoch) const {

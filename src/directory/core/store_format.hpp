@@ -34,6 +34,7 @@ enum class KeyPrefix : std::uint8_t {
   network_settings = 's',
   roster = 'r',
   uptime = 'u',
+  pending_replacement = 'x',
   service_suspension = 'z',
 };
 

@@ -111,6 +111,7 @@ void PasswordChange::send_change(TimePoint now) {
   change.set_new_proof(new_proof.data(), new_proof.size());
   change.set_new_salt(new_salt_);
   change.set_device_id(device_id_);
+  change.set_limits_certificate(true);
   change.set_resume_token(record.derive_resume_token(services_.context.suite, nonce_));
   services_.channel.send_request(now, std::move(request), deadline_,
                                  std::bind_front(&PasswordChange::handle_result, this));

@@ -2,6 +2,7 @@
 #include "link/link_table.hpp"
 #include "peer/session/errors.hpp"
 #include "peer/session/session.hpp"
+#include "protocol/directory/replacement.hpp"
 
 namespace cedarline::peer {
 
@@ -229,6 +230,40 @@ TimePoint Session::get_ring_hold_end() const {
   return sign_in_.is_resume_attempt_open() && is_replacement_open(/*needs_directory=*/false)
              ? sign_in_.get_attempt_deadline() - command_timeout + ring_hold_duration
              : TimePoint::min();
+}
+
+void Session::schedule_extension(TimePoint now) {
+  if (std::exchange(active_->is_extension_scheduled, true)) {
+    return;
+  }
+  timers_.schedule_callback(now + directory::replacement_extension_interval,
+                            [this, session_id = active_->get_id()](TimePoint now) {
+                              if (is_active(session_id)) {
+                                active_->is_extension_scheduled = false;
+                                extend_certificate(now);
+                              }
+                            });
+}
+
+// The answer also tells whether a change with an unknown outcome was applied.
+void Session::extend_certificate(TimePoint now) {
+  if (!active_->may_need_replacement) {
+    return;
+  }
+  schedule_extension(now);
+  directory::proto::SessionRequest request;
+  request.mutable_extend_certificate();
+  send_request(now, std::move(request), now + directory::replacement_extension_interval,
+               [this, sequence = active_->write_sequence,
+                was_settled = queue_.is_idle() && !has_unsettled_write()](
+                   TimePoint /*now*/, const Result<directory::proto::Response>& response) {
+                 if (response && response->needs_replacement()) {
+                   require_replacement();
+                 } else if (response && was_settled && sequence == active_->write_sequence) {
+                   active_->may_need_replacement = false;
+                 }
+               },
+               {validation_schedule});
 }
 
 void Session::update_replacement(TimePoint now) {

@@ -189,6 +189,10 @@ class Session final : public overlay::Component,
     std::uint8_t presence_failure_count = 0;
     std::uint8_t unconfirmed_hint_count = 0;
     bool has_unsettled_write = false;
+    /// The directory may have applied a password change, and so waits for a replacement.
+    bool may_need_replacement = false;
+    /// A call of extend_certificate is scheduled.
+    bool is_extension_scheduled = false;
     /// Of `unstored_presence`.
     directory::InvisibilityVersion invisibility_version{};
     /// These two only before the grant.
@@ -253,6 +257,9 @@ class Session final : public overlay::Component,
   void require_replacement();
   bool is_session_in_use() const;
   bool is_replacement_due() const;
+  /// After a password change, keeps the certificate valid until its replacement.
+  void schedule_extension(TimePoint now);
+  void extend_certificate(TimePoint now);
   /// Starts a replacement, or suspends its retries.
   void update_replacement(TimePoint now);
 

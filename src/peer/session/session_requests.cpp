@@ -139,6 +139,10 @@ void Session::send_request(TimePoint now, proto::SessionRequest request, TimePoi
     request.mutable_restored_session()->set_resume_token(active_->resume_token);
     request.mutable_restored_session()->set_public_keys(&keys, sizeof(keys));
   }
+  if (request.has_change_password()) {
+    active_->may_need_replacement = true;
+    schedule_extension(now);
+  }
   if (is_write) {
     request.set_sequence(++active_->write_sequence);
   } else if (request.has_get_supernodes()) {
@@ -192,6 +196,12 @@ Result<proto::Response> Session::interpret_answer(TimePoint now, const link::Ses
     } else if (is_session_active && answer.failure->code == ErrorCode::superseded) {
       handle_superseded(now, answer.failure->login_tag);
     } else if (is_session_active && answer.failure->code == ErrorCode::not_signed_in) {
+      // The certificate has expired. Its replacement still waits for the end of the call.
+      if (active_->may_need_replacement && call_party_) {
+        require_replacement();
+        return make_directory_error(answer.failure->is_outcome_unknown ? ErrorCode::outcome_unknown
+                                                                       : ErrorCode::unavailable);
+      }
       resume_lost_session(now);
     } else if (answer.failure->code == ErrorCode::superseded &&
                !answer.failure->is_outcome_unknown && (active_ || sign_in_.is_resuming())) {
