@@ -29,14 +29,14 @@ TEST_P(RevocationTest, SessionCanNeitherRingNorDialNorWriteNorResume) {
   EXPECT_FALSE(can_ring(ann));
 }
 
-TEST_P(RevocationTest, ChallengeFromBeforeItSignsNobodyInWithoutANewOne) {
+TEST_P(RevocationTest, SignInThatWasGivenBeforeItIsRefused) {
   SessionDevice& device = add_device();
   device.hashing_duration = 2s;
   const CommandId id = device.start_command(make_sign_in("ann"));
   network.run_for(500ms);
   ASSERT_TRUE(admin.run_operation(GetParam(), "ann"));
   network.run_for(reply_deadline);
-  EXPECT_EQ(device.replies.at(id).error.has_value(), GetParam() != &Operation::mutable_sign_out);
+  EXPECT_TRUE(device.replies.at(id).error);
 }
 
 constexpr auto operation_names = std::to_array({"SignOut", "Suspension", "Deletion"});

@@ -187,7 +187,7 @@ TEST_F(TokenTest, RevocationStopsASignInWhoseTokenHasBeenAccepted) {
   ASSERT_TRUE(admin.run_operation(&Operation::mutable_sign_out, "ann"));
   network.filter = nullptr;
   EXPECT_FALSE(device.wait_until_signed_in(1min));
-  EXPECT_EQ(device.events.back().error.code, invalid_token);
+  EXPECT_EQ(device.events.back().error.code, ErrorCode::superseded);
 }
 
 TEST_F(TokenTest, SuspensionRefusesAnIdentityToken) {
