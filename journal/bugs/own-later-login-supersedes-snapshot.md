@@ -30,7 +30,7 @@ The last option, with [certificates](../decisions/certificates.md). The id hashe
 Without those two, a copy's login on another machine would count as its original's own, and an unattended original would displace it. The refusal is
 `not_signed_in`, as after a password change: the directory does not record which of the two has revoked the state.
 
-A process that is still running reports `superseded` for its own `sign_in` that it has cancelled, as the manual says: notices carry no installation id.
+A process that is still running [recognizes its own cancelled `sign_in`](cancelled-sign-in-reports-superseded.md) by its login tag.
 
 ## Tests
 

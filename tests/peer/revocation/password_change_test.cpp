@@ -124,6 +124,13 @@ TEST_F(PasswordChangeTest, ChangeWithAnUnknownOutcomeReplacesTheCertificate) {
   expect_ann_to_ring();
 }
 
+TEST_F(PasswordChangeTest, ExpectedFailureEarlierCertificateIsRevokedDuringTheCall) {
+  change_password_during_call();
+  network.run_for(1min);
+  EXPECT_EQ(ann_->count_events(EventKind::call_ended), 0);
+  EXPECT_GT(get_stored_login_epoch(), 1);
+}
+
 TEST_F(PasswordChangeTest, RefusedChangeKeepsTheCertificate) {
   ASSERT_EQ(get_outcome(ann_->run_command(make_password_change("wrong", "new"))),
             ErrorCode::wrong_password);
