@@ -112,10 +112,10 @@ class PasswordHasher {
 };
 
 /// Receives the peer's output. It must not call into the peer from these functions.
-/// peer::ForwardingObserver has to override each of them.
-class Observer {
+/// Each is pure, so that peer::ForwardingObserver fails to compile if it omits one.
+class ObserverInterface {
  public:
-  virtual ~Observer() = default;
+  virtual ~ObserverInterface() = default;
   virtual void handle_reply(CommandId id, const Reply& reply) = 0;
   virtual void handle_event(const Event& event) = 0;
 
@@ -125,19 +125,31 @@ class Observer {
 
   /// For the call's report. `step` is a string literal. The quality precedes the `call_ended` of a
   /// connected call.
-  virtual void handle_call_step(CallId /*call_id*/, std::string_view /*step*/) {}
-  virtual void handle_final_call_quality(CallId /*call_id*/, const CallQuality& /*quality*/) {}
+  virtual void handle_call_step(CallId call_id, std::string_view step) = 0;
+  virtual void handle_final_call_quality(CallId call_id, const CallQuality& quality) = 0;
 
   /// Each means that the replicas' host names should be resolved: the peer has adopted a newer
   /// network configuration, or a directory request has been unanswered for a second.
-  virtual void handle_network_config() {}
-  virtual void handle_silent_directory() {}
+  virtual void handle_network_config() = 0;
+  virtual void handle_silent_directory() = 0;
 
   /// Returns how many datagrams may have left this machine so far, or nothing if it is not known.
-  virtual std::optional<std::uint64_t> count_routed_sends() { return std::nullopt; }
+  virtual std::optional<std::uint64_t> count_routed_sends() = 0;
 
-  /// Returns the wall clock minus the peer's clock. It may only shorten a ring permit.
-  virtual Duration read_wall_clock_offset() { return {}; }
+  /// Returns the wall clock minus the peer's clock. It may shorten a ring permit, and date a stored
+  /// report.
+  virtual Duration read_wall_clock_offset() = 0;
+};
+
+/// Adds the defaults. It declares no function of its own.
+class Observer : public ObserverInterface {
+ public:
+  void handle_call_step(CallId /*call_id*/, std::string_view /*step*/) override {}
+  void handle_final_call_quality(CallId /*call_id*/, const CallQuality& /*quality*/) override {}
+  void handle_network_config() override {}
+  void handle_silent_directory() override {}
+  std::optional<std::uint64_t> count_routed_sends() override { return std::nullopt; }
+  Duration read_wall_clock_offset() override { return {}; }
 };
 
 struct Environment {

@@ -1,13 +1,16 @@
 #pragma once
 
+#include <type_traits>
+
 #include "overlay/environment.hpp"
 
 namespace cedarline::peer {
 
 /// Passes every call on to `target`. A subclass overrides what it needs to see.
-class ForwardingObserver : public overlay::Observer {
+template <typename Base>
+class BasicForwardingObserver : public Base {
  public:
-  explicit ForwardingObserver(overlay::Observer& target) : target_(target) {}
+  explicit BasicForwardingObserver(overlay::Observer& target) : target_(target) {}
 
   void handle_reply(CommandId id, const Reply& reply) override { target_.handle_reply(id, reply); }
   void handle_event(const Event& event) override { target_.handle_event(event); }
@@ -26,9 +29,15 @@ class ForwardingObserver : public overlay::Observer {
   std::optional<std::uint64_t> count_routed_sends() override {
     return target_.count_routed_sends();
   }
+  Duration read_wall_clock_offset() override { return target_.read_wall_clock_offset(); }
 
  private:
   overlay::Observer& target_;
 };
+
+static_assert(!std::is_abstract_v<BasicForwardingObserver<overlay::ObserverInterface>>,
+              "a default of overlay::Observer would hide the target's function");
+
+using ForwardingObserver = BasicForwardingObserver<overlay::Observer>;
 
 }  // namespace cedarline::peer

@@ -94,6 +94,7 @@ class WholePeer final : public Node,
   Duration hashing_duration = 1ms;
   DiskFault disk_fault = DiskFault::none;
   Duration write_duration{};
+  Duration wall_clock_offset{};
 
  private:
   struct Write {
@@ -108,6 +109,8 @@ class WholePeer final : public Node,
     }
   }
   std::optional<std::uint64_t> count_routed_sends() override { return routed_send_count_; }
+
+  Duration read_wall_clock_offset() override { return wall_clock_offset; }
 
   bool can_write(ByteView record) const {
     return disk_fault == DiskFault::none || (disk_fault == DiskFault::full && record.empty());

@@ -31,7 +31,8 @@ void MissedCallReporter::load_queue(TimePoint now) {
   if (!stored || stored->format_version() != format_version) {
     return;
   }
-  const std::int64_t unix_time = to_unix_time(context_, now);
+  const std::int64_t unix_time =
+      stored->has_wall_clock_times() ? to_unix_time(context_, now) : now.time_since_epoch() / 1s;
   for (const pb::StoredReports::Report& report : stored->reports()) {
     const std::chrono::seconds age(
         unix_time -
@@ -50,6 +51,7 @@ void MissedCallReporter::load_queue(TimePoint now) {
 Bytes MissedCallReporter::encode_queue() const {
   pb::StoredReports stored;
   stored.set_format_version(format_version);
+  stored.set_has_wall_clock_times(true);
   for (const auto& [reporter, dial] : queue_) {
     pb::StoredReports::Report& report = *stored.add_reports();
     report.set_reporter(to_underlying(reporter));

@@ -1,5 +1,7 @@
 #include "inbox_fixture.hpp"
 #include "peer/call/call.hpp"
+#include "peer/inbox/stored_reports.pb.h"
+#include "wire/protobuf.hpp"
 
 namespace cedarline::test {
 namespace {
@@ -343,6 +345,38 @@ TEST_F(MissedCallTest, ReportOutlastsAnOutageAndARestartOfTheCallerAndKeepsItsTi
       get_last_event(ann, EventKind::missed_call).missed_call.time.time_since_epoch().count(),
       dial_time, 2);
   EXPECT_EQ(list_calls(ann), Lines{"bob offline"});
+}
+
+TEST_F(MissedCallTest, QueuedReportIsDatedByTheWallClockAfterAReboot) {
+  for (const bool is_of_version_0_3 : {false, true}) {
+    bob->wall_clock_offset = is_of_version_0_3 ? 0h : 1000h;
+    cut_off_peer(*bob);
+    const std::int64_t dial_time = cluster.get_unix_time();
+    ASSERT_EQ(dial(bob, "ann"), ErrorCode::unreachable);
+    bob->kill_process();
+    Bytes& record = bob->records.at(overlay::StateKey::missed_calls);
+    if (is_of_version_0_3) {
+      auto stored = wire::parse_message<peer::pb::StoredReports>(record).value();
+      stored.clear_has_wall_clock_times();
+      record = wire::serialize_message(stored);
+    }
+    // The machine is off for an hour, which its boot clock does not count.
+    bob->wall_clock_offset = 1001h;
+    network.filter = nullptr;
+    start_peer(bob);
+    network.run_for(30s);
+    EXPECT_NEAR(
+        get_last_event(ann, EventKind::missed_call).missed_call.time.time_since_epoch().count(),
+        dial_time - (is_of_version_0_3 ? 0 : 3600), 2);
+  }
+}
+
+TEST_F(MissedCallTest, RingEndsWhenTheWallClockShowsAPauseOfTheMachine) {
+  const CallId call_id = ring_ann();
+  ann->wall_clock_offset += 20s;
+  EXPECT_EQ(get_outcome(ann->run_command({.kind = answer, .call_id = call_id})),
+            ErrorCode::unknown_call);
+  EXPECT_EQ(get_last_event(ann, EventKind::call_ended).reason, CallEndReason::permit_expired);
 }
 
 TEST_F(MissedCallTest, QueuedReportIsNotSentUnderAnotherUsersSession) {
