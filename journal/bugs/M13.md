@@ -59,6 +59,4 @@ Neither has an invisible user, and the builds differ in other changes too. Seed 
 contact of which it holds no record, so a replaced device gets it until its successor publishes visibly. If two invisible users became mutual contacts while one was invisible, the
 first call between them needs the directory.
 
-**Open.** A permit or a validation names any user as the call party, and its reply shows that user's epoch. So a modified client learns that an invisible user has a session, and when its process restarts,
-though not whether it runs. d47b6ea closed that with a proof of the dial, which derived from the directory's grant; a process that starts without the directory has none, and witnesses
-could not check one. `ExpectedFailurePermitDoesNotConfirmTheSessionOfAnInvisibleStranger` shows it. The members of the user's group also know.
+A permit or a validation [showed the session too](permit-shows-invisible-session.md). The members of the user's group still know.

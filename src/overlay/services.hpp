@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "overlay/component.hpp"
+#include "overlay/party_proof.hpp"
 #include "protocol/directory/client_distance.hpp"
 #include "protocol/directory/evidence.hpp"
 #include "protocol/directory/invisibility_version.hpp"
@@ -216,6 +217,9 @@ class DirectoryService {
 
   /// Drops the session and resumes. Only for a policy without ticket_reattach.
   virtual void restart_session(TimePoint now) = 0;
+
+  /// The permits and validations that name its user show `proof` on demand, while it exists.
+  virtual void add_party_proof(const std::shared_ptr<PartyProof>& /*proof*/) {}
 
   /// Fails with `blocked`, with `cancelled` if the caller has signed out, or with `superseded` if
   /// either epoch is not current. If this session is the replaced one, Change::superseded is

@@ -50,13 +50,16 @@ struct PendingSessionRequest {
   Requester requester;
   CredentialId session;
   proto::SessionRequest request;
-  /// A write of a session that this replica did not know as current, which was not proposed.
+  /// The command was not proposed, because this replica did not know its session as current.
   bool is_write_withheld = false;
   /// Of a password change, by the limit of wrong old passwords.
   GuessStatus guess_status{};
   /// Both are 0 unless the session is a restored one, which authenticates as its device.
   std::uint64_t restored_device_id = 0;
   std::uint64_t restored_owner_id = 0;
+  /// Set if the call party is invisible to the requester: the epoch of the session that the request
+  /// proves, or 0.
+  std::optional<Epoch> hidden_party_epoch;
 };
 
 /// Answers its request itself, on the thread of the front end that proposed it.

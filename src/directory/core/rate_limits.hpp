@@ -69,6 +69,8 @@ struct SessionLimiters {
   KeyedRateLimiter locations{{.units_per_second = 10, .burst_units = 50}};
   /// Reports of missed calls, and reads of the unread entries.
   KeyedRateLimiter inbox_updates{{.units_per_second = 2, .burst_units = 200}};
+  /// Per user. Each takes three signature checks. One past the limit counts as absent.
+  KeyedRateLimiter party_proofs{{.units_per_second = 20, .burst_units = 200}};
   /// Per source address: the part of `write_work` that long lists cause.
   KeyedRateLimiter list_work{{.units_per_second = 5000, .burst_units = 25'000}};
   /// By Authority::compute_guess_id. A copy of a guess that has been charged is free.

@@ -2,6 +2,7 @@
 
 #include "base/epoch.hpp"
 #include "crypto/user_name.hpp"
+#include "directory/core/call_party.hpp"
 #include "directory/core/contact_queries.hpp"
 #include "directory/core/inbox_requests.hpp"
 #include "directory/core/list_pages.hpp"
@@ -63,10 +64,10 @@ void describe_last_loss(const VersionOffsets& offsets, proto::Response& response
   response.set_first_lost_position(offsets.cut.first_lost_position);
 }
 
-/// Returns whether `row` is of an invisible user of whom `reader` is not a mutual contact.
-bool is_invisible_to(const AccountStore& accounts, const SessionRow& row, UserId reader) {
-  return row.chosen_presence == to_underlying(Presence::invisible) && row.user != reader &&
-         !(accounts.grants_access(row.user, reader) && accounts.grants_access(reader, row.user));
+void describe_party(const SessionRow& party, proto::Response& response) {
+  response.set_epoch(to_underlying(party.get_epoch()));
+  response.set_is_resumed(party.resume_counter != 0);
+  response.set_accepts_party_proof(party.session_id == 0);
 }
 
 }  // namespace
@@ -114,6 +115,7 @@ void SessionService::propose_request(TimePoint now, PendingSessionRequest pendin
              try_answer_report_early(now, pending, *command.mutable_report_role())) {
     context_.proposer.propose_command(now, command);
   } else {
+    screen_call_party(now, context_, limiters_, pending, command);
     context_.propose_command(now, command, std::move(pending));
   }
 }
@@ -503,7 +505,7 @@ SessionService::Outcome SessionService::evaluate_request(TimePoint now,
   };
   switch (request.operation_case()) {
     case Request::kGetPermit:
-      return add_log_time(evaluate_permit(row, request.get_permit()));
+      return add_log_time(evaluate_permit(row, pending));
     case Request::kGetLocation:
       return find_location(row.user, UserId{request.get_location()}).map(add_log_time);
     case Request::kExtendCertificate:
@@ -524,10 +526,8 @@ SessionService::Outcome SessionService::evaluate_request(TimePoint now,
       if (request.has_restored_session()) {
         describe_own_versions(context_.state, row, response);
       }
-      if (const SessionRow* party =
-              context_.state.get_sessions().find_row(UserId{request.validate_session()})) {
-        response.set_epoch(to_underlying(party->get_epoch()));
-        response.set_is_resumed(party->resume_counter != 0);
+      if (const UserId party{request.validate_session()}; party != UserId{}) {
+        describe_party(build_party_row(context_.state, pending, party), response);
       }
       return response;
     case Request::kChangeLists:
@@ -605,20 +605,21 @@ SessionService::Outcome SessionService::evaluate_password_change(
 }
 
 proto::Response SessionService::evaluate_permit(const SessionRow& callee,
-                                                const proto::PermitRequest& request) const {
+                                                const PendingSessionRequest& pending) const {
+  const proto::PermitRequest& request = pending.request.get_permit();
   proto::Response response;
-  const SessionRow* caller = context_.state.get_sessions().find_row(UserId{request.caller()});
-  response.set_epoch(caller != nullptr ? to_underlying(caller->get_epoch()) : 0);
-  if (caller == nullptr || !caller->accepts_epoch(Epoch{request.caller_epoch()})) {
+  const SessionRow caller = build_party_row(context_.state, pending, UserId{request.caller()});
+  response.set_epoch(to_underlying(caller.get_epoch()));
+  if (!caller.accepts_epoch(Epoch{request.caller_epoch()})) {
     response.set_verdict(proto::CALLER_SUPERSEDED);
-    response.set_is_resumed(caller != nullptr && caller->resume_counter != 0);
-  } else if (has_blocked(callee, caller->user)) {
+    describe_party(caller, response);
+  } else if (has_blocked(callee, caller.user)) {
     response.set_verdict(proto::CALLER_BLOCKED);
   } else {
     response.set_verdict(proto::GRANTED);
     ++context_.statistics.permit_count;
     if (request.needs_display_name()) {
-      response.set_display_name(context_.state.get_accounts().find_display_name(caller->user, {}));
+      response.set_display_name(context_.state.get_accounts().find_display_name(caller.user, {}));
     }
   }
   return response;

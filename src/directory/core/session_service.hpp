@@ -59,7 +59,7 @@ class SessionService {
   Outcome evaluate_password_change(TimePoint now, const PendingSessionRequest& pending,
                                    const SessionRow& row);
   proto::Response evaluate_permit(const SessionRow& callee,
-                                  const proto::PermitRequest& request) const;
+                                  const PendingSessionRequest& pending) const;
   bool has_blocked(const SessionRow& callee, UserId caller) const;
   Outcome find_location(UserId caller, UserId user) const;
   /// The sample starts with `supernodes`.

@@ -1,6 +1,7 @@
 #include "directory/core/sign_in_service.hpp"
 
 #include "crypto/user_name.hpp"
+#include "directory/core/call_party.hpp"
 #include "directory/core/certificate_release.hpp"
 #include "directory/core/deletion_check.hpp"
 #include "directory/core/device_revocation.hpp"
@@ -119,9 +120,11 @@ void SignInService::propose_resume(TimePoint now, const Requester& requester,
   }
   std::array<Address, attachments_max> supernodes;
   std::ranges::transform(request.proposed_supernodes, supernodes.begin(), wire::to_address);
-  // The resume erases the user's calls from the TakeoverTable.
+  // The resume erases the user's calls from the TakeoverTable. The validation that follows the
+  // grant records a hidden party, with its proof.
   std::optional<proto::Command> call;
-  if (request.call_party != UserId{}) {
+  if (request.call_party != UserId{} &&
+      !is_party_hidden(context_.state, request.call_party, command.user)) {
     call.emplace().mutable_record_call();
     call->set_user(to_underlying(command.user));
     call->set_session_id(command.session_id);

@@ -79,6 +79,11 @@ bool Call::send_audio(TimePoint now, ByteView frame) {
   return true;
 }
 
+void Call::set_party_proof(overlay::PartyProof proof) {
+  party_proof_ = std::make_shared<overlay::PartyProof>(std::move(proof));
+  context.directory.add_party_proof(party_proof_);
+}
+
 void Call::update_call(Schedule& schedule) {
   const TimePoint now = schedule.now;
   trace_dial_steps();

@@ -42,6 +42,8 @@ class Call {
   bool is_muted() const { return is_muted_; }
   /// By this end.
   bool is_held() const;
+  /// The directory's requests about the other end use it for the rest of this call.
+  void set_party_proof(overlay::PartyProof proof);
   void update_call(Schedule& schedule);
 
   /// Does nothing unless the call is ringing.
@@ -121,6 +123,7 @@ class Call {
   /// As the application was last told.
   bool is_held_by_remote_ = false;
   std::uint8_t traced_dial_step_count_ = 0;
+  std::shared_ptr<overlay::PartyProof> party_proof_;
   EndCause end_cause_ = call::EndState::NONE;
   TimePoint ring_deadline_ = no_deadline;
   std::optional<overlay::MediaPathChanged> traced_path_;

@@ -294,6 +294,7 @@ IncomingCall* CallManager::accept_invite(TimePoint now, ByteView payload,
     context_.update_attachment_rtt(now);
     auto call = std::make_unique<IncomingCall>(context_, now, *invite, is_new, route);
     incoming = call.get();
+    incoming->set_party_proof({caller, to_bytes(payload)});
     calls_.push_back(std::move(call));
     if (end_cause) {
       incoming->repeat_ring_outcome(now, *end_cause);

@@ -177,6 +177,7 @@ void OutgoingCall::handle_invite_reply(TimePoint now, ByteView payload) {
   remote_session.epoch = epoch;
   reply_serial_ = reply->serial;
   reply_ = to_bytes(payload);
+  set_party_proof({remote_session, reply_, ephemeral_keys_.public_key});
   open_connection(now, {*keys, {reply->relay}, reply->rtt, creation_time});
   ring_overdue_time_ = now + get_loss_timeout(connection->get_typical_rtt());
 }

@@ -40,7 +40,7 @@ class Session final : public overlay::Component,
   };
 
   /// Ends this session if it has been replaced, and broadcasts the current one of `call_party`.
-  void validate_session(TimePoint now, std::optional<UserId> call_party, RequestPaths paths,
+  void validate_session(TimePoint now, std::optional<UserId> call_party, const RequestPaths& paths,
                         overlay::Callback<> callback);
 
   /// For a session without a grant. Returns the versions that the directory holds.
@@ -137,6 +137,7 @@ class Session final : public overlay::Component,
   Duration get_background_backoff_max() const;
   TimePoint get_ring_hold_end() const override;
   void restart_session(TimePoint now) override;
+  void add_party_proof(const std::shared_ptr<overlay::PartyProof>& proof) override;
   void request_permit(TimePoint now, const link::SessionId& caller,
                       overlay::Callback<overlay::RingPermit> callback) override {
     send_permit_request(now, caller, std::move(callback), {});
@@ -272,6 +273,11 @@ class Session final : public overlay::Component,
   }
   void send_request(TimePoint now, directory::proto::SessionRequest request, TimePoint deadline,
                     DirectoryResponseCallback callback, RequestPaths paths);
+  /// For a permit or a validation. It repeats the request with the proof of `party` if the
+  /// directory asks for that. An epoch of 0 selects the user's latest proof.
+  void send_party_request(TimePoint now, const link::SessionId& party,
+                          directory::proto::SessionRequest request, TimePoint deadline,
+                          DirectoryResponseCallback callback, const RequestPaths& paths);
   void send_permit_request(TimePoint now, const link::SessionId& caller,
                            overlay::Callback<overlay::RingPermit> callback,
                            TransmissionSchedule schedule, bool needs_display_name = false);
@@ -295,6 +301,8 @@ class Session final : public overlay::Component,
   /// Null until its first use.
   std::unique_ptr<RevocationSender> revocation_sender_;
   std::optional<UserId> call_party_;
+  /// The oldest first. Their calls own them.
+  Lazy<std::vector<std::weak_ptr<overlay::PartyProof>>> party_proofs_;
   /// The highest session of this user that the resume in progress has yet to explain.
   std::unique_ptr<NewerSession> newer_session_;
   /// Until the first resume of this process has stored its counter, and again while a sign-in of

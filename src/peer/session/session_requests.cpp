@@ -256,12 +256,12 @@ void Session::send_permit_request(TimePoint now, const link::SessionId& caller,
     context_.broadcast.handle_session_seen(now, convert_session(caller.user, response));
     return make_error(ErrorCode::superseded, "the caller's session is not current");
   };
-  send_request(now, std::move(request), now + command_timeout,
-               adapt_callback(std::move(callback), convert), {schedule});
+  send_party_request(now, caller, std::move(request), now + command_timeout,
+                     adapt_callback(std::move(callback), convert), {schedule});
 }
 
-void Session::validate_session(TimePoint now, std::optional<UserId> call_party, RequestPaths paths,
-                               overlay::Callback<> callback) {
+void Session::validate_session(TimePoint now, std::optional<UserId> call_party,
+                               const RequestPaths& paths, overlay::Callback<> callback) {
   proto::SessionRequest request;
   request.set_validate_session(to_underlying(call_party.value_or(UserId{})));
   const auto convert = [this, call_party](TimePoint now, const proto::Response& response) {
@@ -270,8 +270,8 @@ void Session::validate_session(TimePoint now, std::optional<UserId> call_party, 
     }
     return Result<>();
   };
-  send_request(now, std::move(request), now + command_timeout,
-               adapt_callback(std::move(callback), convert), std::move(paths));
+  send_party_request(now, {call_party.value_or(UserId{})}, std::move(request),
+                     now + command_timeout, adapt_callback(std::move(callback), convert), paths);
 }
 
 void Session::validate_ticket(TimePoint now, TransmissionSchedule schedule,
@@ -298,8 +298,9 @@ void Session::poll_notices(TimePoint now, std::optional<UserId> call_party,
     }
     return std::vector<std::string>(response.notices().begin(), response.notices().end());
   };
-  send_request(now, std::move(request), now + command_timeout,
-               adapt_callback(std::move(callback), convert), {poll_schedule});
+  send_party_request(now, {call_party.value_or(UserId{})}, std::move(request),
+                     now + command_timeout, adapt_callback(std::move(callback), convert),
+                     {poll_schedule});
 }
 
 void Session::store_presence(TimePoint now, Presence presence,

@@ -178,7 +178,7 @@ void SessionValidator::handle_timeout(TimePoint now) {
       paths = {validation_schedule, {supernodes.begin(), supernodes.end()}};
     }
     session_.validate_session(
-        now, call_party_, std::move(paths),
+        now, call_party_, paths,
         std::bind_front(&SessionValidator::handle_result, this, requirement_count_));
   }
   if (poll_time_ <= now) {

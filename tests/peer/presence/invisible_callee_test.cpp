@@ -119,7 +119,7 @@ TEST_F(InvisibleCalleeTest, DirectoryGivesAStrangerNeitherHintNorEpoch) {
 }
 
 // journal/bugs/M13.md. Only a modified client asks for the permit of a caller that has not dialled.
-TEST_F(InvisibleCalleeTest, ExpectedFailurePermitDoesNotConfirmTheSessionOfAnInvisibleStranger) {
+TEST_F(InvisibleCalleeTest, PermitDoesNotConfirmTheSessionOfAnInvisibleStranger) {
   EXPECT_FALSE(request_permit(add_signed_in_device("dan"),
                               {crypto::derive_user_id("ann"), ann->get_status().epoch}));
 }
