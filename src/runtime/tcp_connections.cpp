@@ -18,6 +18,9 @@ constexpr Duration connect_timeout = 2500ms;
 constexpr Duration first_frame_timeout = 5s;
 /// Data that stays unacknowledged for this long is stale, and the path is presumed dead.
 constexpr Duration unacknowledged_timeout = 5s;
+/// A proxy acknowledges data for a dead path too. So a tunnel is presumed dead after datagrams in
+/// so many separate seconds, and none in return. A single one may need no answer.
+constexpr int unanswered_second_count_max = unacknowledged_timeout / 1s + 1;
 /// In this process and again in the kernel. It holds the largest burst: a whole contact list.
 constexpr int send_queue_size_max = 128 << 10;
 constexpr std::size_t read_size_max = std::size_t{16} << 10;
@@ -54,6 +57,15 @@ struct TcpConnections::Connection : std::enable_shared_from_this<Connection> {
     return send_queue.size() + static_cast<std::size_t>(kernel_size);
   }
 
+  /// Counts a datagram to an established tunnel. Returns false if that is presumed dead.
+  bool try_count_send(TimePoint now) {
+    if (now >= next_count_time) {
+      next_count_time = now + 1s;
+      ++unanswered_second_count;
+    }
+    return unanswered_second_count < unanswered_second_count_max;
+  }
+
   Endpoint remote;
   Descriptor socket;
   DescriptorWatcher watcher;
@@ -64,6 +76,9 @@ struct TcpConnections::Connection : std::enable_shared_from_this<Connection> {
   Bytes send_queue;
   /// While it is set, `send_queue` waits for the tunnel instead.
   std::unique_ptr<PendingTunnel> tunnel;
+  /// Of an established tunnel, since its last received datagram.
+  int unanswered_second_count = 0;
+  TimePoint next_count_time = TimePoint::min();
   bool is_connecting = false;
   bool is_draining = false;
   std::list<Connection*>::iterator accepted_position;
@@ -301,7 +316,12 @@ void TcpConnections::send_datagram(const Endpoint& destination, ByteView datagra
   Connection* connection = nullptr;
   if (const auto entry = connections_.find(destination); entry != connections_.end()) {
     connection = entry->second.get();
-  } else if (destination.protocol == Protocol::tcp) {
+    if (transport_.proxy_ && destination.protocol == Protocol::tcp && !connection->tunnel &&
+        !connection->try_count_send(read_boot_clock())) {
+      close_connection(*std::exchange(connection, nullptr));
+    }
+  }
+  if (connection == nullptr && destination.protocol == Protocol::tcp) {
     connection = dial_connection(destination.address);
     if (connection == nullptr) {
       transport_.count_failed_send();
@@ -351,6 +371,7 @@ void TcpConnections::read_stream(Connection& connection) {
     is_open = connection.decoder.decode_chunk(ByteView(chunk).first(size), [&](ByteView datagram) {
       const TimePoint now = read_boot_clock();
       connection.deadline = now + tcp_idle_timeout;
+      connection.unanswered_second_count = 0;
       transport_.deliver_datagram(now, {connection.remote, datagram, now});
     });
     transport_.counters_.oversized_datagram_count += is_open ? 0 : 1;

@@ -99,6 +99,21 @@ TEST_F(HttpProxyTest, DatagramsFollowTheResponseInBothDirections) {
   run_until([&] { return received_text == "pong"; });
 }
 
+TEST_F(HttpProxyTest, TunnelIsReplacedOnlyAfterRepeatedDatagramsWithoutAnAnswer) {
+  start_tunnel();
+  write_text("HTTP/1.1 200 OK\r\n\r\n");
+  const Descriptor first_connection = std::move(connection);
+  // The first datagram may have needed no answer.
+  loop.run_for(5200ms);
+  const TimePoint start_time = read_boot_clock();
+  run_until([&] {
+    transport.send(destination, as_byte_view("ping"));
+    loop.run_for(100ms);
+    return try_accept();
+  });
+  EXPECT_GE(read_boot_clock() - start_time, 4s);
+}
+
 TEST_F(HttpProxyTest, NothingBypassesTheProxy) {
   transport.send({destination.address, Protocol::udp}, as_byte_view("ping"));
   start_tunnel();
