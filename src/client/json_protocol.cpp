@@ -41,7 +41,13 @@ class IdScanner final : public InputJson::json_sax_t {
   // A double does not hold every number.
   bool number_float(number_float_t, const string_t& text) override {
     if (is_at_id_) {
-      id = text;
+      // The lexer has replaced the decimal point by that of the application's locale.
+      std::string number = text;
+      if (const auto index = number.find_first_not_of("0123456789+-eE");
+          index != std::string::npos) {
+        number[index] = '.';
+      }
+      id = std::move(number);
     }
     return !is_at_id_;
   }

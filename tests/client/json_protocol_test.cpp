@@ -1,9 +1,13 @@
 #include "client/json_protocol.hpp"
 
+#include <clocale>
+#include <fstream>
+
 #include <gmock/gmock.h>
 
 #include "api/command_table.hpp"
 #include "api/quoting.hpp"
+#include "support/temporary_directory.hpp"
 
 namespace cedarline::client {
 namespace {
@@ -29,6 +33,23 @@ TEST(JsonProtocol, ParsesArguments) {
                 .command.value()
                 .call_id,
             CallId{7});
+}
+
+TEST(JsonProtocol, FractionalIdKeepsItsPointInALocaleWithADecimalComma) {
+  const test::TemporaryDirectory root;
+  std::ofstream(root.get_path() / "map")
+      << "<code_set_name> X\nCHARMAP\n<U002C> \\x2c\nEND CHARMAP\n";
+  std::ofstream(root.get_path() / "source") << "LC_NUMERIC\ndecimal_point \"<U002C>\"\n"
+                                               "thousands_sep \"\"\ngrouping -1\nEND LC_NUMERIC\n";
+  // Its status reports the categories that the source lacks.
+  const std::string command =
+      "cd '" + root.get_path().string() + "' && localedef -c --quiet -f ./map -i ./source ./comma";
+  std::ignore = std::system(command.c_str());
+  setenv("LOCPATH", root.get_path().c_str(), 1);
+  ASSERT_NE(std::setlocale(LC_NUMERIC, "comma"), nullptr);
+  EXPECT_EQ(parse_json_request(R"({"id":-7.50e+1,"command":"get_status"})").id, "-7.50e+1");
+  std::setlocale(LC_NUMERIC, "C");
+  unsetenv("LOCPATH");
 }
 
 TEST(JsonProtocol, EveryRefusalOfACallRepeatsItsCallId) {
