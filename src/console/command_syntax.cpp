@@ -18,7 +18,8 @@ constexpr std::string_view token_flag = "--token";
 
 Result<std::string> prompt_for_secret(LineReader& input, const Parameter& parameter) {
   const std::string name = absl::StrReplaceAll(std::string(parameter.name), {{"_", " "}});
-  const std::optional<std::string> secret = input.read_secret(fmt::format("Enter {}: ", name));
+  const std::optional<std::string> secret =
+      input.read_secret(fmt::format("Enter {}: ", name), &parameter == &api::parameter::token);
   if (!secret) {
     return make_error(ErrorCode::cancelled, fmt::format("no {} was entered", name));
   }

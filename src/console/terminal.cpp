@@ -13,6 +13,25 @@ namespace {
 
 constexpr std::size_t buffer_size = std::size_t{64} << 10;
 
+/// Returns nothing for the key that ends the input.
+std::optional<std::string> apply_editing_keys(std::string_view line, const termios& settings) {
+  std::string edited;
+  for (const char character : line) {
+    const auto key = static_cast<cc_t>(character);
+    if (key == settings.c_cc[VEOF]) {
+      return std::nullopt;
+    }
+    if (key == settings.c_cc[VKILL] || key == settings.c_cc[VWERASE]) {
+      edited.clear();
+    } else if (key != settings.c_cc[VERASE]) {
+      edited += character;
+    } else if (!edited.empty()) {
+      edited.pop_back();
+    }
+  }
+  return edited;
+}
+
 }  // namespace
 
 bool LineReader::is_terminal() const { return isatty(descriptor_) != 0; }
@@ -81,7 +100,7 @@ bool LineReader::fill_buffer() {
   return false;
 }
 
-std::optional<std::string> LineReader::read_secret(std::string_view prompt) {
+std::optional<std::string> LineReader::read_secret(std::string_view prompt, bool is_long) {
   termios original{};
   if (tcgetattr(descriptor_, &original) != 0) {
     return read_line();
@@ -91,12 +110,17 @@ std::optional<std::string> LineReader::read_secret(std::string_view prompt) {
   // After a suspend the shell would turn echo back on, and a quit would leave it off.
   hidden.c_cc[VSUSP] = _POSIX_VDISABLE;
   hidden.c_cc[VQUIT] = _POSIX_VDISABLE;
+  if (is_long) {
+    hidden.c_lflag &= ~ICANON;
+    hidden.c_cc[VMIN] = 1;
+    hidden.c_cc[VTIME] = 0;
+  }
   tcsetattr(descriptor_, TCSANOW, &hidden);
   print_to_standard_error(prompt);
   std::optional<std::string> secret = read_line();
   tcsetattr(descriptor_, TCSANOW, &original);
   print_to_standard_error("\n");
-  return secret;
+  return secret && is_long ? apply_editing_keys(*secret, original) : secret;
 }
 
 }  // namespace cedarline::console

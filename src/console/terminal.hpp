@@ -37,8 +37,9 @@ class LineReader {
   /// waiting to write more.
   std::size_t get_written_size() const;
 
-  /// Like read_line. On a terminal it shows `prompt` and does not echo.
-  std::optional<std::string> read_secret(std::string_view prompt);
+  /// Like read_line. On a terminal it shows `prompt` and does not echo. A line that `is_long` is
+  /// read without the terminal's editing, which discards what exceeds 4,095 bytes.
+  std::optional<std::string> read_secret(std::string_view prompt, bool is_long = false);
 
  private:
   bool fill_buffer();

@@ -80,3 +80,11 @@ def test_script_gets_the_replies_of_overlapping_changes_in_order(network: Networ
     assert re.findall("OK|unknown_user|invalid_argument|Contacts.*|Blocked.*", result.stdout) == [
         "OK", *["OK", "unknown_user", "invalid_argument", "OK"] * 20,
         "OK", "Contacts: 0", "Blocked: bob", "OK"]
+
+
+def test_token_is_not_cut_at_the_terminals_line_limit(network: Network) -> None:
+    terminal = Terminal(network)
+    # Only the whole line has a size above the limit. Each backspace removes a byte.
+    for backspace_count, expected in ((0, "has 8193 bytes"), (1, "invalid_token")):
+        terminal.type_line("sign_in ann --token", "Enter token: ")
+        terminal.type_line(8193 * "a" + backspace_count * "\x7f", expected)
