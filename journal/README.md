@@ -14,6 +14,7 @@ code of its time, and names commits. All testers and reviewers in it are models.
 - [login-intervals](decisions/login-intervals.md): A date is an interval, and an unproven order is refused.
 - [certificates](decisions/certificates.md): A device signs its own tickets under a certificate, so a restart needs no directory.
 - [two-step-enrollment](decisions/two-step-enrollment.md): A sign-in is stored in two steps, so that a refused one never resumes.
+- [pending-revocations](decisions/pending-revocations.md): A sign-out is stored, and repeated until the directory confirms it.
 - [login-tags](decisions/login-tags.md): Login tags give `superseded` one meaning.
 - [takeover-notices](decisions/takeover-notices.md): The directory tells a replaced session itself, by signed notices through supernodes.
 - [command-order](decisions/command-order.md): A device's commands start in order, and wait only for conflicts.
