@@ -32,9 +32,10 @@ off_t get_record_offset(std::int64_t port, off_t record_size) {
 }  // namespace
 
 RtpPortPool::RtpPortPool(const GatewayConfig& config, TimePoint now)
-    : config_(config), position_file_(open_position_file(config)) {
+    : config_(config),
+      position_file_(std::make_shared<runtime::Descriptor>(open_position_file(config))) {
   std::uint16_t port = 0;
-  const bool is_stored = pread(position_file_.get(), &port, sizeof(port), 0) == sizeof(port);
+  const bool is_stored = pread(position_file_->get(), &port, sizeof(port), 0) == sizeof(port);
   const auto [min, max] = config.rtp_ports;
   last_port_ = is_stored && min <= port && port <= max
                    ? port
@@ -47,23 +48,28 @@ void RtpPortPool::load_records() {
   const auto [min, max] = config_.rtp_ports;
   for (std::int64_t port = min + min % 2; port <= max; port += 2) {
     CallRecord& record = ports_[static_cast<std::uint16_t>(port)].record;
-    if (pread(position_file_.get(), &record, sizeof(record),
+    if (pread(position_file_->get(), &record, sizeof(record),
               get_record_offset(port, sizeof(record))) != sizeof(record)) {
       record = {};
     }
     std::uint8_t flag = 0;
-    if (record.serial == 0 && pread(position_file_.get(), &flag, 1, get_flag_offset(port)) == 1) {
+    if (record.serial == 0 && pread(position_file_->get(), &flag, 1, get_flag_offset(port)) == 1) {
       record.serial = flag;
     }
     last_serial_ = std::max(last_serial_, record.serial);
   }
 }
 
-// If the disk is full, only the next start lacks the record.
+// If the disk is full or hangs, only the next start lacks the value.
+void RtpPortPool::post_write(auto value, off_t offset) {
+  writer_.post_operation([file = position_file_, value, offset] {
+    std::ignore = pwrite(file->get(), &value, sizeof(value), offset);
+  });
+}
+
 void RtpPortPool::store_record(std::uint16_t port, const CallRecord& record) {
   ports_.at(port).record = record;
-  std::ignore = pwrite(position_file_.get(), &record, sizeof(record),
-                       get_record_offset(port, sizeof(record)));
+  post_write(record, get_record_offset(port, sizeof(record)));
 }
 
 RtpPortPool::Lease RtpPortPool::get_lease(std::uint16_t port) const {
@@ -132,7 +138,7 @@ runtime::Descriptor RtpPortPool::take_socket(TimePoint now, const SourceFilter& 
       runtime::Descriptor socket = std::move(port->socket);
       const std::uint16_t number = port->number;
       spare_ports_.erase(port);
-      std::ignore = pwrite(position_file_.get(), &number, sizeof(number), 0);
+      post_write(number, 0);
       PortState& state = ports_.at(number);
       state.previous_record = state.record;
       state.record.serial = ++last_serial_;

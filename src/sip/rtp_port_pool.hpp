@@ -10,6 +10,7 @@
 #include <functional>
 #include <list>
 
+#include "audio/file_worker.hpp"
 #include "base/time.hpp"
 #include "runtime/descriptor.hpp"
 #include "sip/gateway_config.hpp"
@@ -79,13 +80,16 @@ class RtpPortPool {
 
   void bind_spare_ports(TimePoint now);
   void load_records();
+  void post_write(auto value, off_t offset);
   void store_record(std::uint16_t port, const CallRecord& record);
   std::uint64_t get_serial(std::uint16_t port) const { return ports_.at(port).record.serial; }
 
   const GatewayConfig& config_;
   /// Holds the port that was last taken; one byte for each port, which version 0.3 has set to 1 for
   /// a port in use; and a CallRecord for each port.
-  const runtime::Descriptor position_file_;
+  const std::shared_ptr<const runtime::Descriptor> position_file_;
+  /// A hung disk must not stop the signalling.
+  audio::FileWorker writer_;
   /// The even ones of rtp_ports.
   std::map<std::uint16_t, PortState> ports_;
   std::uint64_t last_serial_ = 0;

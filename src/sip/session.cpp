@@ -63,11 +63,19 @@ Session::State Session::get_state() {
 }
 
 void Session::clear_takeover() {
-  std::error_code error;
-  marker_.acknowledge_takeover();
-  std::filesystem::remove(takeover_file_, error);
-  has_unrecorded_takeover_ = false;
+  const std::lock_guard lock(mutex_);
+  should_clear_takeover_ = true;
   changed_.notify_all();
+}
+
+bool Session::is_takeover_cleared(bool should_clear) {
+  std::error_code error;
+  if (should_clear) {
+    marker_.acknowledge_takeover();
+    std::filesystem::remove(takeover_file_, error);
+    has_unrecorded_takeover_ = false;
+  }
+  return !has_unrecorded_takeover_ && !std::filesystem::exists(takeover_file_, error) && !error;
 }
 
 void Session::submit_command(Command command, std::function<void(const Reply&)> handle_reply) {
@@ -106,10 +114,16 @@ void Session::run_thread() {
   while (!should_exit_) {
     if (state_ == State::superseded) {
       sign_in_.reset();
-      changed_.wait_for(lock, session_check_interval);
-      if (std::error_code error;
-          !has_unrecorded_takeover_ && !std::filesystem::exists(takeover_file_, error) && !error) {
+      changed_.wait_for(lock, session_check_interval,
+                        [this] { return should_clear_takeover_ || should_exit_; });
+      const bool should_clear = std::exchange(should_clear_takeover_, false);
+      // The SIP thread takes the mutex of every session, and must not wait for the disk.
+      lock.unlock();
+      const bool is_cleared = is_takeover_cleared(should_clear);
+      lock.lock();
+      if (is_cleared) {
         state_ = State::starting;
+        should_clear_takeover_ = false;
       }
       continue;
     }

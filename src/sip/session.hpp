@@ -54,6 +54,7 @@ class Session {
   Duration try_sign_in(Client& client);
   void handle_event(const Event& event);
   void record_takeover();
+  bool is_takeover_cleared(bool should_clear);
   void set_state(State state);
   /// Returns false, early, once the session is inactive or superseded.
   bool sleep_while_active(Duration duration);
@@ -77,6 +78,7 @@ class Session {
   State state_ = State::starting;
   bool is_active_ = false;
   bool should_exit_ = false;
+  bool should_clear_takeover_ = false;
   /// The file could not be written, so its absence means nothing.
   std::atomic<bool> has_unrecorded_takeover_ = false;
   std::thread thread_;

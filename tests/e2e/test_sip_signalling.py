@@ -2,12 +2,13 @@
 
 import re
 import socket
+import subprocess
 from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 
-from driver import DEFAULT_TIMEOUT, Network
+from driver import DEFAULT_TIMEOUT, Network, wait_until
 from sip import (SIP_PASSWORD, Gateway, SipMessage, UserAgent, compute_md5, create_accounts,
                  format_line, format_phone)
 from test_sip_gateway import answer_dial, register_phone, start_callee
@@ -91,3 +92,28 @@ def test_phone_is_reached_after_a_change_of_its_contact_or_port(network: Network
         assert response.status == 200
         bob.run_command("hang_up", call_id=call_id)
         phone.accept_request("BYE")
+
+
+@pytest.mark.parametrize(("name", "system_calls"),
+                         [("amy.superseded", "%%stat"), ("@rtp-port", "pwrite64")])
+def test_hung_state_file_stops_no_call(network: Network, name: str, system_calls: str) -> None:
+    state_directory = network.directory / "gateway1"
+    state_directory.mkdir(mode=0o700)
+    (state_directory / "amy.superseded").touch()
+    gateway = Gateway(network, format_phone("ann") + format_phone("amy"))
+    bob = start_callee(network, "bob")
+    phone = register_phone(network, "ann")
+    trace_file = network.directory / "trace"
+    trace_file.touch()
+    tracer = network.enter_context(subprocess.Popen(
+        ["strace", "--quiet=all", "--follow-forks", f"--attach={gateway.process.pid}",
+         f"--output={trace_file}", f"--trace-path={state_directory / name}",
+         f"--trace={system_calls}", f"--inject={system_calls}:delay_enter=120s"]))
+    network.callback(tracer.kill)
+    threads = Path(f"/proc/{gateway.process.pid}/task")
+    wait_until(lambda: all("TracerPid:\t0\n" not in status.read_text()
+                           for status in threads.glob("*/status")))
+    phone.dial("bob")
+    answer_dial(phone, bob)
+    wait_until(lambda: trace_file.stat().st_size > 0)
+    assert phone.run_request("BYE").status == 200
