@@ -27,7 +27,7 @@ typedef Copy {
 };
 Copy store, backup, record;
 byte history, roster_count;
-byte earlier_histories, leased, retired, retired_before, with_successor;
+byte earlier_histories, leased, retired, retired_by_own_history, with_successor;
 bool is_waiting, is_record_earlier;
 
 #define IS_WAIT_MISSING (is_record_earlier && record.has_had_roster && !store.has_had_roster)
@@ -46,18 +46,27 @@ end:
        roster_count == _pid && !IS_BLOCKED ->
        roster_count++; ADD(store.rosters, _pid); store.has_had_roster = true
      }
-  :: d_step { IS_OWN && (store.rosters >> (_pid + 1)) != 0 -> ADD(with_successor, _pid) }
+  :: d_step {
+       HAS(store.rosters, _pid) && !is_waiting && (store.rosters >> (_pid + 1)) != 0 ->
+       ADD(with_successor, _pid)
+     }
   :: d_step { /* The record follows the creation sooner than the first lease does. */
        IS_OWN && record.has_had_roster && (PREDECESSORS & ~with_successor) == 0 ->
        ADD(leased, _pid)
      }
   :: d_step { HAS(leased, _pid) -> REMOVE(leased, _pid) }
-  :: d_step { IS_OWN && !HAS(leased, _pid) -> REMOVE(store.rosters, _pid) }
-  :: d_step { HAS(store.rosters, _pid) -> ADD(retired, _pid); REMOVE(store.rosters, _pid) }
+  :: d_step { !is_waiting && !HAS(leased, _pid) -> REMOVE(store.rosters, _pid) }
+  :: d_step {
+       IS_OWN -> ADD(retired, _pid); ADD(retired_by_own_history, _pid); REMOVE(store.rosters, _pid)
+     }
+  :: d_step { /* The proven last roster stays until it knows of its successor. */
+       HAS(store.rosters & earlier_histories, _pid) && (is_waiting || HAS(with_successor, _pid)) ->
+       ADD(retired, _pid); REMOVE(store.rosters, _pid)
+     }
   :: d_step { /* The acknowledgements of its retirement prove that it was the last. */
-       is_waiting && HAS(store.rosters & leased & ~with_successor & ~retired_before, _pid) &&
-       PREDECESSORS == 0 ->
-       ADD(retired, _pid); store.rosters = 0; is_waiting = false
+       is_waiting && PREDECESSORS == 0 &&
+       HAS(store.rosters & leased & ~with_successor & ~retired_by_own_history, _pid) ->
+       ADD(retired, _pid); store.rosters = BIT(_pid); is_waiting = false
      }
   :: d_step { /* The record's latest roster is this one. */
        is_waiting && is_record_earlier && (record.rosters >> _pid) == 1 &&
@@ -84,7 +93,7 @@ end:
      }
   :: d_step { /* `restore` or `recover` */
        history < HISTORY_MAX ->
-       history++; earlier_histories = BIT(roster_count) - 1; retired_before = retired;
+       history++; earlier_histories = BIT(roster_count) - 1;
        store.rosters = backup.rosters; store.has_had_roster = backup.has_had_roster;
        is_waiting = store.has_had_roster; is_record_earlier = true;
 #ifdef LOST_RECORD

@@ -5,6 +5,9 @@
  * raise the history number. A roster is one unit here, as the other models justify. The callee is
  * on an island: it never hears of a new history, and may use any roster whose lease lasts.
  *
+ * With LEGACY_SESSION, the user starts with a session of version 0.2, which has no certificate. Its
+ * first resume gets one without a fence or a wait. It replaces no login, so it acknowledges none.
+ *
  * STALE_RING     a roster accepts a certificate older than an acknowledged login that the
  *                current history contains
  * WRONG_VERDICT  a roster of the current history accepts a login that this history has lost
@@ -12,6 +15,7 @@
  * Each of these variants must fail:
  *   NO_HISTORY_WAIT      the new history only retires the rosters that it knows or hears of
  *   FIRST_LOGIN_EXEMPT   a first login does not wait
+ *   ANY_RESUME_EXEMPT    a copy's replacement of a certified session does not wait either
  *   RESTORED_WAIT        a second restore takes the end of the wait from its backup
  *   FLOOR_ONLY           a certificate of an earlier history only has to reach the floor
  *   COUNTER_EPOCHS       epochs lack the history number
@@ -26,6 +30,12 @@
 #define ROSTERS_MAX 2
 #endif
 #define HISTORY_MAX 2
+#ifdef ANY_RESUME_EXEMPT
+#define LEGACY_SESSION
+#define IS_RESUME_EXEMPT true
+#else
+#define IS_RESUME_EXEMPT (row.login == 0)
+#endif
 
 #define HISTORY_OF(value) ((value) / 8)
 #ifdef COUNTER_EPOCHS
@@ -50,7 +60,7 @@ typedef Row {
 };
 Row row, backup;
 byte history, login_count, roster_count;
-byte login_epoch[LOGINS_MAX + 1], released_logins;
+byte login_epoch[LOGINS_MAX + 1], released_logins, resumed_logins;
 byte roster_history[ROSTERS_MAX], roster_floor[ROSTERS_MAX];
 byte leased_rosters, retired_rosters;
 byte unfenced_rosters; /* The live rosters that the pending fence still needs. */
@@ -111,13 +121,27 @@ end:
   do
   :: d_step { /* A first login sends no floor, in any history. */
        login_count < LOGINS_MAX ->
+#ifdef LEGACY_SESSION
+       unfenced_rosters = row.live_rosters;
+#else
        unfenced_rosters = (row.epoch == 0 -> 0 : row.live_rosters);
+#endif
        login_count++; row.login = login_count; ADD(row.logins, login_count);
        row.epoch = NEXT_EPOCH; login_epoch[login_count] = row.epoch; row.is_fenced = false
      }
+#ifdef LEGACY_SESSION
+  :: d_step {
+       login_count < LOGINS_MAX && IS_RESUME_EXEMPT ->
+       login_count++; row.acknowledged_login = (row.login == 0 -> 0 : login_count);
+       row.login = login_count; ADD(row.logins, login_count); ADD(released_logins, login_count);
+       row.epoch = NEXT_EPOCH; login_epoch[login_count] = row.epoch; row.is_fenced = false;
+       ADD(resumed_logins, login_count)
+     }
+#endif
   :: d_step { row.login > 0 && unfenced_rosters == 0 && IS_WAIT_OVER -> row.is_fenced = true }
   :: d_step {
-       row.is_fenced -> ADD(released_logins, row.login); row.acknowledged_login = row.login
+       row.is_fenced && !HAS(resumed_logins, row.login) ->
+       ADD(released_logins, row.login); row.acknowledged_login = row.login
      }
   :: d_step { history < HISTORY_MAX -> copy_row(backup, row) }
   :: d_step {

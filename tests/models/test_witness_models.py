@@ -14,6 +14,7 @@ CONFIGURATIONS = [
     ("rosters", "-DN=3 -DR=2 -DW=3 -DFAULTS=1"),
     ("rosters", "-DN=3 -DR=3 -DW=2 -DFAULTS=1"),
     ("certificates", "-DREQUESTS_MAX=4"),
+    ("restores", "-DLEGACY_SESSION -DLOGINS_MAX=2 -DROSTERS_MAX=2"),
     ("resumes", ""),
 ]
 # The model, the assertion of monitor.inc that must fail, and the variants.
@@ -49,11 +50,11 @@ WEAKENED_RULES = [
     ("counters", "is_wrong_verdict", ["UNSIGNED_VETO", "COUNTER_ONLY_ORDER"]),
     ("restores", "is_stale_ring", [
         "NO_HISTORY_WAIT", "FIRST_LOGIN_EXEMPT", "RESTORED_WAIT", "SURVIVING_HISTORY",
-        "LOST_TAKEOVER"]),
+        "LOST_TAKEOVER", "ANY_RESUME_EXEMPT"]),
     ("restores", "is_wrong_verdict", ["FLOOR_ONLY", "COUNTER_EPOCHS"]),
     ("handovers", "is_stale_ring", [
         "UNANNOUNCED_SUCCESSOR", "LAST_PREDECESSOR_ONLY", "UNVOUCHED_PROOF", "RETIRED_PROOF",
-        "UNRETIRED_PREDECESSORS", "ROSTER_DURING_WAIT"]),
+        "UNRETIRED_PREDECESSORS", "ROSTER_DURING_WAIT", "UNANNOUNCED_HANDOVER"]),
     ("records", "is_stale_ring", [
         "IGNORED_RECORD", "UNHELD_LOGINS", "ADOPTED_WITHOUT_OTHERS", "LOST_RECORD"]),
 ]
@@ -68,7 +69,7 @@ GOALS = [
     ("resumes", ["ORIGINAL_REPLACES_COPY"]),
     ("counters", ["CONFIRMATION_WITH_STALE_SIGNERS"]),
     ("restores", ["RING_ON_RESTORED_LOGIN", "TAKEOVER_AFTER_RESTORE"]),
-    ("handovers", ["RING_BY_NEW_HISTORY", "TAKEOVER_BEFORE_EXPIRY"]),
+    ("handovers", ["RING_BY_NEW_HISTORY", "TAKEOVER_BEFORE_EXPIRY", "SECOND_HANDOVER"]),
     ("records", ["LOGIN_WITHOUT_WAIT", "HANDOVER_BY_RECORD"]),
 ]
 

@@ -10,16 +10,27 @@ constexpr std::size_t adoptions_per_call_max = 16;
 
 }  // namespace
 
-std::optional<proto::RosterCommand> find_handover_command(const RosterTable& table,
+std::optional<proto::RosterCommand> find_handover_command(TimePoint now, const RosterTable& table,
                                                           const RosterMonitor& monitor) {
+  proto::RosterCommand command;
+  // Until the proven roster knows of a successor, a further history could prove it again.
+  if (table.is_settled(get_range(monitor.get_roster()))) {
+    if (monitor.get_roster().is_succession_known()) {
+      command.set_end_roster(true);
+    } else if (monitor.get_age(now) >= witness::lease_wait) {
+      command.set_expire_roster(monitor.get_roster().renewal_count());
+    } else {
+      return std::nullopt;
+    }
+    return command;
+  }
   const std::size_t retired_count = monitor.count_members(&MemberState::has_retired);
   const std::size_t attesting_count = monitor.count_members(&MemberState::attests_last);
   const std::size_t voucher_count = monitor.count_members([](const MemberState& member) {
     return member.attests_last && member.had_lease_at_retirement;
   });
-  proto::RosterCommand command;
   if (attesting_count >= witness::fence_quorum && voucher_count >= witness::voucher_quorum) {
-    command.set_end_last_roster(true);
+    command.set_settle_last_roster(true);
     return table.list_predecessors(monitor.get_roster()).empty() ? std::optional(command)
                                                                  : std::nullopt;
   }

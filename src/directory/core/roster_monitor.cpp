@@ -25,6 +25,9 @@ constexpr Duration quorum_query_interval = 5s;
 /// Outlasts the loss of one query or confirmation.
 constexpr Duration quorum_confirmation_lifetime = 3 * quorum_query_interval;
 
+/// See proto::Directive. It is above every history number plus 1.
+constexpr std::uint32_t handover_mark = UINT32_MAX;
+
 constexpr Duration renewal_gap_min = 2s;
 /// Members that answer, but acknowledge no floor, must not block takeovers for ever.
 constexpr Duration fence_age_max = 4 * witness::witness_wait;
@@ -97,7 +100,8 @@ void RosterMonitor::update_roster(TimePoint now, const RosterTable& table) {
     first_lease_time_ = now;
   }
   if (retirement_mark_ == 0 && (roster.is_retiring() || !table.is_current(roster))) {
-    retirement_mark_ = table.get_history_number() + 1;
+    history_mark_ = table.get_history_number() + 1;
+    retirement_mark_ = table.is_current(roster) ? history_mark_ : handover_mark;
     poll_members_now(now);
   }
 }
@@ -325,7 +329,9 @@ std::vector<UserId> RosterMonitor::handle_report(TimePoint now,
     if (retirement_mark_ != 0 && report.retirement_mark() != 0) {
       if (report.retirement_wait_ms() == 0) {
         member.has_retired = true;
-        member.attests_last = report.retirement_mark() == retirement_mark_ && !member.has_successor;
+        // Version 0.3 may have started this history's handover.
+        member.attests_last = !member.has_successor && (report.retirement_mark() == handover_mark ||
+                                                        report.retirement_mark() == history_mark_);
         member.had_lease_at_retirement = report.lease_remaining_s() > 0;
       } else {
         member.due_time = std::min(

@@ -54,7 +54,7 @@ struct MemberState {
   bool has_short_leases = false;
   bool has_successor = false;
   bool has_retired = false;
-  /// It has retired for this history, and knows of no successor.
+  /// It has retired for a later history than the roster's, and knows of no successor.
   bool attests_last = false;
   bool had_lease_at_retirement = false;
 
@@ -183,6 +183,8 @@ class RosterMonitor {
   bool has_successor_ = false;
   /// See proto::Directive.
   std::uint32_t retirement_mark_ = 0;
+  /// The mark that names this history.
+  std::uint32_t history_mark_ = 0;
   const std::uint64_t first_nonce_;
   std::uint64_t last_nonce_;
   const TimePoint start_time_;

@@ -249,6 +249,11 @@ bool RosterTable::create_roster(const proto::RosterCreation& creation) {
 bool RosterTable::apply_roster_command(proto::LiveRoster& roster,
                                        const proto::RosterCommand& command) {
   const bool is_renewable = is_current(roster) && !roster.is_retiring();
+  // A replica may have proposed end_roster before settle_last_roster took effect.
+  const bool is_proven_last = !is_current(roster) && is_settled(get_range(roster));
+  if (is_proven_last && command.has_end_roster() && !roster.is_succession_known()) {
+    return false;
+  }
   if (command.has_renew_lease() && is_renewable &&
       command.renew_lease().renewal_count() == roster.renewal_count()) {
     renew_lease(roster, command.renew_lease());
@@ -257,8 +262,9 @@ bool RosterTable::apply_roster_command(proto::LiveRoster& roster,
     roster.set_is_retiring(true);
     roster.set_is_abandoned(command.has_abandon_roster());
     store_record(roster.position(), roster);
-  } else if (command.has_end_roster() || (command.has_expire_roster() && is_current(roster) &&
-                                          command.expire_roster() == roster.renewal_count())) {
+  } else if (command.has_end_roster() ||
+             (command.has_expire_roster() && (is_current(roster) || is_proven_last) &&
+              command.expire_roster() == roster.renewal_count())) {
     erase_roster(roster.position());
   } else if (command.has_erase_member() && command.erase_member() < witness::roster_size) {
     roster.set_erased_members(roster.erased_members() | (1U << command.erase_member()));
@@ -266,6 +272,9 @@ bool RosterTable::apply_roster_command(proto::LiveRoster& roster,
   } else if (command.has_end_last_roster() && !is_current(roster) &&
              list_predecessors(roster).empty()) {
     settle_range(get_range(roster));
+  } else if (command.has_settle_last_roster() && !is_current(roster) && !is_proven_last &&
+             list_predecessors(roster).empty()) {
+    settle_range(get_range(roster), roster.position());
   } else if (command.has_query_quorum()) {
     events_.quorum_queries.push_back(roster.position());
   } else if (command.has_confirm_quorum()) {
@@ -299,7 +308,7 @@ void RosterTable::erase_roster(std::uint64_t position) {
 
 // A roster of an earlier history that overlaps `range` is the last one, or a successor of it that
 // has never had a lease, unless the whole wait is over.
-void RosterTable::settle_range(const UserRange& range) {
+void RosterTable::settle_range(const UserRange& range, std::uint64_t kept_position) {
   if (summary_.settled_history_number() != history_number_) {
     summary_.set_settled_history_number(history_number_);
     summary_.clear_settled_ranges();
@@ -309,7 +318,8 @@ void RosterTable::settle_range(const UserRange& range) {
   update_unsettled_ranges();
   std::vector<std::uint64_t> positions;
   for (const auto& [position, roster] : rosters_) {
-    if (!is_current(roster) && have_overlap(get_range(roster), range)) {
+    if (!is_current(roster) && position != kept_position &&
+        have_overlap(get_range(roster), range)) {
       positions.push_back(position);
     }
   }

@@ -95,7 +95,8 @@ class RosterTable {
   bool apply_roster_command(proto::LiveRoster& roster, const proto::RosterCommand& command);
   void renew_lease(proto::LiveRoster& roster, const proto::LeaseRenewal& renewal);
   void erase_roster(std::uint64_t position);
-  void settle_range(const UserRange& range);
+  /// Ends the earlier histories' rosters in `range`, except the one at `kept_position`.
+  void settle_range(const UserRange& range, std::uint64_t kept_position = 0);
   bool is_fence_needed(UserId user, std::uint64_t position) const;
   void erase_unneeded_fences(const UserRange& range);
   void erase_fence(UserId user);

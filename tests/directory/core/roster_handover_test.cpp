@@ -170,6 +170,40 @@ TEST_F(RosterHandoverTest, RosterThatAnotherHistoryHasRetiredProvesNothing) {
   EXPECT_FALSE(try_sign_in("ann", 2min));
 }
 
+TEST_F(RosterHandoverTest, SecondRestoreDuringTheHandoverProvesTheSameRoster) {
+  add_roster();
+  const auto backup = cluster.create_backup();
+  for (ScriptedWitness& witness : witnesses) {
+    witness.ready_time = network.now + 10s;
+  }
+  cluster.restore_backup(backup);
+  network.run_for(5s);
+  cluster.restore_backup(backup, 2 * first_history);
+  EXPECT_TRUE(try_sign_in("ann", handover_timeout));
+}
+
+TEST_F(RosterHandoverTest, SecondRestoreBeforeTheFirstLeaseProvesTheSameRoster) {
+  add_roster();
+  const auto backup = cluster.create_backup();
+  stop_members(1);
+  network.run_for(2min);
+  cluster.restore_backup(backup);
+  ASSERT_TRUE(try_sign_in("ann", handover_timeout));
+  network.run_for(1min);
+  keep_records();
+  cluster.restore_backup(backup, 2 * first_history);
+  EXPECT_TRUE(try_sign_in("ann", handover_timeout));
+  directory::proto::RosterCommand late_end;
+  late_end.set_history_number(2 * first_history);
+  late_end.set_position(load_table().get_rosters().begin()->first);
+  late_end.set_end_roster(true);
+  append_commands(directory::encode_roster_command(late_end));
+  network.run_for(1s);
+  EXPECT_EQ(load_table().get_rosters().size(), 1U);
+  network.run_for(witness::lease_wait);
+  EXPECT_TRUE(load_table().get_rosters().empty());
+}
+
 TEST_F(RosterHandoverTest, OperatorOfOneReplicaEndsTheWait) {
   add_roster();
   stop_members(witness::roster_size);
