@@ -31,6 +31,7 @@ code of its time, and names commits. All testers and reviewers in it are models.
 - [witness-protocol](decisions/witness-protocol.md): How those rules became messages and files.
 - [rolled-back-privacy](decisions/rolled-back-privacy.md): How a rolled-back device stays invisible, and keeps removed contacts out.
 - [rosters](decisions/rosters.md): How the directory keeps rosters, and what takeovers pay.
+- [short-leases](decisions/short-leases.md): A larger quorum after 7 minutes, so that lost witnesses block sign-ins no longer.
 - [roster-records](decisions/roster-records.md): What a restored directory knows of earlier rosters.
 - [calls-without-directory](decisions/calls-without-directory.md): How supernodes and callees are found while the directory is away.
 

@@ -67,7 +67,7 @@ Challenges are dropped while a replica lacks an exact log clock. That wait was o
 
 ## Guarantees that are weaker than in 0.2
 
-- [Lost witnesses block password sign-ins](bugs/lost-witnesses-block-sign-ins.md) for up to a lease. Version 0.2 kept `storm_recovery` there.
+- [Lost witnesses block password sign-ins](bugs/lost-witnesses-block-sign-ins.md) for about 8 minutes, and for a lease if they are over 16 of a roster.
 - A callee that is paused with its clock rings for the rest of its permit: 3 s instead of 2, or 15 s from witnesses. If the caller's machine is paused with it, [it can also answer](decisions/answer-permits.md).
 - A resume no longer excludes a clone of a whole machine at once, and after a storm the witnesses may hear of it only 42 minutes later. After a password change during a call, a modified copy can dial until that call ends.
 - A device whose state directory is rolled back during an outage [can still forget a change](decisions/rolled-back-privacy.md#what-remains) of which its witnesses have not heard. [A tester](results/outside-test-lists.md) found one more such case.

@@ -3,6 +3,8 @@
 These are the rules behind [witnesses](../../docs/witnesses.md) and [rosters](../../docs/rosters.md), as checked by `models/witnesses/*.pml`.
 `tests/models/test_witness_models.py` runs them.
 
+[Short leases](short-leases.md) later added a second pair of quorums, and [a second restore](../bugs/second-restore-blocks-sign-ins.md) changed rule D3.
+
 ## Problem
 
 Every ring needs a commit in the directory's log, so calls stop with the directory. [Leases](ring-permits.md) only move the
