@@ -134,7 +134,10 @@ class DirectoryCluster final : private Node {
     }
   }
 
-  std::int64_t get_unix_time() const { return 1'800'000'000 + network.now.time_since_epoch() / 1s; }
+  std::int64_t get_unix_time() const {
+    return 1'800'000'000 + (network.now.time_since_epoch() + wall_clock_error) / 1s;
+  }
+  Duration wall_clock_error{};
 
   /// Of all committed entries, in bytes.
   std::size_t get_log_size() const {

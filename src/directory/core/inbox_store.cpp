@@ -15,6 +15,10 @@ constexpr int dial_ids_max = 128;
 constexpr int admissions_max = 100;
 /// Of each kind.
 constexpr int list_changes_max = 200;
+/// A ring and the retries of its report. An older dial may well precede a change of unknown date.
+constexpr std::chrono::seconds prompt_report_age_max = 120s;
+/// Between the replicas.
+constexpr std::chrono::seconds wall_clock_skew_max = 2s;
 /// InboxPage::next_number with its tag.
 constexpr std::size_t next_number_size_max = 11;
 
@@ -29,10 +33,11 @@ void append_bounded(auto& list, auto element, int size_max) {
   list.Add(std::move(element));
 }
 
-/// Returns whether the list had `user` at `time`, or nothing if `changes` has no later one of it.
-std::optional<bool> find_earlier_membership(const auto& changes, UserId user, std::int64_t time) {
+/// Returns whether the list had `user` at `dial`, or nothing if `changes` has no later one of it.
+std::optional<bool> find_earlier_membership(const auto& changes, UserId user,
+                                            const DialDate& dial) {
   const auto next = std::ranges::find_if(changes, [&](const proto::StoredListChange& change) {
-    return UserId{change.user()} == user && change.unix_time() > time;
+    return UserId{change.user()} == user && dial.precedes(change.unix_time());
   });
   return next != changes.end() ? std::optional(next->is_removal()) : std::nullopt;
 }
@@ -149,12 +154,12 @@ proto::StoredEntry InboxStore::create_entry(proto::StoredInbox& inbox, proto::In
 }
 
 // For users who have signed in, and a callee who blocks nobody, it reads nothing from the store.
-bool InboxStore::accepts_missed_call(UserId callee, UserId caller, std::int64_t unix_time) const {
+bool InboxStore::accepts_missed_call(UserId callee, UserId caller, const DialDate& dial) const {
   for (const UserId user : {callee, caller}) {
     if (sessions_.find_row(user) == nullptr || accounts_.was_deleted(user)) {
       // A queued report may be meant for an earlier account of that name.
       const auto account = accounts_.find_account(user);
-      if (!account || unix_time < account->attributes.owner_change_time()) {
+      if (!account || dial.precedes(account->attributes.owner_change_time())) {
         return false;
       }
     }
@@ -206,12 +211,12 @@ void InboxStore::add_admission(UserId user, UserId caller, std::int64_t unix_tim
   store_inbox(user, inbox);
 }
 
-// A report's age is rounded down, so `dial_time` is never before the second of the dial.
+// A report's age is rounded down, so `dial.time` is never before the second of the dial.
 bool InboxStore::was_excluded(const proto::StoredInbox& inbox, UserId callee, UserId caller,
-                              std::int64_t dial_time) const {
+                              const DialDate& dial) const {
   return std::ranges::any_of(inbox.admissions(), [&](const proto::StoredAdmission& admission) {
     const UserId admitted{admission.caller()};
-    return dial_time < admission.unix_time() &&
+    return dial.precedes(admission.unix_time()) &&
            (admitted == caller ||
             (admitted == get_strangers_id() && !accounts_.grants_access(callee, caller)));
   });
@@ -219,14 +224,14 @@ bool InboxStore::was_excluded(const proto::StoredInbox& inbox, UserId callee, Us
 
 // Requires that the current lists admit `caller`.
 bool InboxStore::was_excluded_by_lists(const proto::StoredInbox& inbox, UserId callee,
-                                       UserId caller, std::int64_t dial_time) const {
-  if (find_earlier_membership(inbox.block_changes(), caller, dial_time).value_or(false)) {
+                                       UserId caller, const DialDate& dial) const {
+  if (find_earlier_membership(inbox.block_changes(), caller, dial).value_or(false)) {
     return true;
   }
   const std::optional<bool> was_strict =
-      find_earlier_membership(inbox.policy_changes(), get_strangers_id(), dial_time);
+      find_earlier_membership(inbox.policy_changes(), get_strangers_id(), dial);
   const std::optional<bool> was_contact =
-      find_earlier_membership(inbox.contact_changes(), caller, dial_time);
+      find_earlier_membership(inbox.contact_changes(), caller, dial);
   if (!was_strict && !was_contact) {
     return false;
   }
@@ -242,9 +247,13 @@ void InboxStore::apply_reports(UserId reporter, const proto::MissedCallReports& 
     const UserId callee = report.is_incoming() ? reporter : other_user;
     const UserId caller = report.is_incoming() ? other_user : reporter;
     const std::int64_t dial_time = unix_time - report.age_seconds();
+    DialDate dial{dial_time};
+    if (has_rules_0_4 && report.age_seconds() <= prompt_report_age_max.count()) {
+      dial.credible_time_max = unix_time + wall_clock_skew_max.count();
+    }
     const bool is_handled = report.is_incoming() && report.is_handled();
     // The callee may have blocked a caller whose call it has just declined.
-    if (!(is_handled && has_rules_0_4) && !accepts_missed_call(callee, caller, dial_time)) {
+    if (!(is_handled && has_rules_0_4) && !accepts_missed_call(callee, caller, dial)) {
       continue;
     }
     proto::StoredInbox inbox = load_inbox(callee);
@@ -259,9 +268,8 @@ void InboxStore::apply_reports(UserId reporter, const proto::MissedCallReports& 
       continue;
     }
     const bool is_known = std::ranges::count(std::as_const(dial_ids), dial_id) > 0;
-    if (!is_handled &&
-        (is_known || was_excluded(inbox, callee, caller, dial_time) ||
-         (has_rules_0_4 && was_excluded_by_lists(inbox, callee, caller, dial_time)))) {
+    if (!is_handled && (is_known || was_excluded(inbox, callee, caller, dial) ||
+                        (has_rules_0_4 && was_excluded_by_lists(inbox, callee, caller, dial)))) {
       continue;
     }
     if (!is_known) {

@@ -14,6 +14,17 @@
 
 namespace cedarline::directory {
 
+/// When a reported dial began, by the wall clock of the report's proposer.
+struct DialDate {
+  std::int64_t time = 0;
+  /// A later date of an earlier command is that of a wall clock which has been set back since.
+  std::int64_t credible_time_max = INT64_MAX;
+
+  bool precedes(std::int64_t change_time) const {
+    return time < change_time && change_time <= credible_time_max;
+  }
+};
+
 class InboxStore {
  public:
   InboxStore(KeyValueStore& store, const AccountStore& accounts, SessionTable& sessions)
@@ -47,11 +58,11 @@ class InboxStore {
   void store_inbox(UserId user, const proto::StoredInbox& inbox);
   proto::StoredEntry create_entry(proto::StoredInbox& inbox, proto::InboxEntryKind kind,
                                   UserId sender, std::int64_t unix_time) const;
-  bool accepts_missed_call(UserId callee, UserId caller, std::int64_t unix_time) const;
+  bool accepts_missed_call(UserId callee, UserId caller, const DialDate& dial) const;
   bool was_excluded(const proto::StoredInbox& inbox, UserId callee, UserId caller,
-                    std::int64_t dial_time) const;
+                    const DialDate& dial) const;
   bool was_excluded_by_lists(const proto::StoredInbox& inbox, UserId callee, UserId caller,
-                             std::int64_t dial_time) const;
+                             const DialDate& dial) const;
 
   /// The next four are in contact_requests.cpp.
   void apply_list_changes(UserId user, Account& account, const proto::Command& command);

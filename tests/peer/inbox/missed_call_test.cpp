@@ -314,6 +314,34 @@ TEST_F(MissedCallTest, LateReportIsJudgedByTheListsAtItsDial) {
   }
 }
 
+TEST_F(MissedCallTest, ChangesUnderAFastWallClockHideNoCallAfterItsCorrection) {
+  cluster.wall_clock_error = 1h;
+  register_again(ann, "ann");
+  for (const Command& command : {make_policy(CallPolicy::contacts), make_policy(CallPolicy::anyone),
+                                 Command{block_user, "bob"}, Command{unblock_user, "bob"}}) {
+    run_successfully(ann, command);
+  }
+  cluster.wall_clock_error = {};
+  ann->kill_process();
+  ASSERT_EQ(dial(bob, "ann"), ErrorCode::unreachable);
+  start_peer(ann);
+  EXPECT_EQ(list_calls(ann), Lines{"bob offline"});
+}
+
+// journal/bugs/corrected-wall-clock-drops-missed-calls.md
+TEST_F(MissedCallTest, ExpectedFailureLateReportIsListedAfterTheWallClockIsSetBack) {
+  run_successfully(ann, {block_user, "bob"});
+  cluster.wall_clock_error = 1h;
+  run_successfully(ann, {unblock_user, "bob"});
+  cluster.wall_clock_error = {};
+  cut_off_peer(*bob);
+  ASSERT_EQ(dial(bob, "ann"), ErrorCode::unreachable);
+  network.run_for(3min);
+  network.filter = nullptr;
+  network.run_for(2min);
+  EXPECT_EQ(list_calls(ann), Lines{"bob offline"});
+}
+
 TEST_F(MissedCallTest, InvisibleCalleeGetsTheEventAndSendsTheCallerNothing) {
   run_successfully(ann, {.kind = set_presence, .presence = Presence::invisible});
   network.run_for(15s);
