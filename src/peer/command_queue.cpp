@@ -199,6 +199,13 @@ Result<> CommandQueue::check_start(TimePoint now, const WaitingCommand& entry) c
     return make_error(ErrorCode::not_signed_in,
                       "the sign_in that precedes this command was refused");
   }
+  // The next one would cancel it at once, and its start costs about a millisecond of key
+  // generation.
+  if (const auto next = state_->waiting.begin();
+      kind == sign_in && now >= entry.arrival_time + command_timeout &&
+      next != state_->waiting.end() && next->command.kind == sign_in && !next->refusal) {
+    return make_directory_error(ErrorCode::cancelled, default_retry_after);
+  }
   // A late sign_in retries by itself, and a late list_contacts is answered from the user's cache.
   if (now < entry.arrival_time + command_timeout || is_session_change(kind) ||
       (kind == list_contacts && (next_user == nullptr || *next_user == session_.get_user_name()))) {

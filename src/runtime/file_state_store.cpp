@@ -113,6 +113,11 @@ FileStateStore::FileContents FileStateStore::read_record(StateKey key) const {
       return {.error = std::current_exception()};
     }
     file.warning = std::string(error.what()) + "; the file counts as absent";
+    // A sign-in reports an absent one as erased, but a later start may read this one again.
+    if (key == StateKey::witness) {
+      file.record = Bytes{invalid_format_version};
+      return file;
+    }
     contents.emplace();
   }
   if (!contents) {

@@ -40,7 +40,8 @@ class FileStateStore final : public overlay::StateStore {
 
   /// A corrupt record is absent, with a warning if it is the session, and so is an unreadable
   /// cache. A corrupt or unreadable presence is returned as an invalid record, because an absent
-  /// one means `online`. Throws std::system_error if the session or the network cannot be read.
+  /// one means `online`; so is an unreadable witness record. Throws std::system_error if the
+  /// session or the network cannot be read.
   std::optional<Bytes> load_record(overlay::StateKey key) override;
   overlay::StateIdentity get_identity() const override { return identity_; }
 

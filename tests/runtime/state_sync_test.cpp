@@ -168,6 +168,12 @@ TEST(StateSync, DamagedOrUnreadablePresenceIsInvalidAndNotAbsent) {
   EXPECT_EQ(FileStateStore(root.get_path()).load_record(overlay::StateKey::presence), Bytes{0});
 }
 
+TEST(StateSync, UnreadableWitnessRecordIsInvalidAndNotAbsent) {
+  const test::TemporaryDirectory root;
+  std::filesystem::create_directory(root.get_path() / "witness");
+  EXPECT_EQ(FileStateStore(root.get_path()).load_record(StateKey::witness), Bytes{0});
+}
+
 TEST(StateSync, PresenceThatWasRefusedIsNotKept) {
   AsyncStore files;
   ASSERT_EQ(files.commit_record(StateKey::presence, {1}, 1min), std::nullopt);
