@@ -47,6 +47,16 @@ records which members have short leases, and the others must be among the 15. Th
 
 The log has five times as many renewals: about 17 a second with 512 shards, by calculation. After 7 minutes, a ring waits for the 19th answer, and its evidence takes three datagrams for each roster, not two.
 
+## Runs
+
+`cedarline simulate`, one run each, on the files' own seeds. The earlier code was not run beside them.
+
+| Scenario | Result | Bound |
+|---|---|---|
+| `shared-patch` | 0 of 4,552 calls failed | 0.1% |
+| `flash-storm` | 8 of 2,350, or 0.34% | 0.5% |
+| `long-outage` | 99.96% of 8,966 calls between signed-in clients were set up | 99.9% |
+
 ## What remains
 
 17 or more vanished members still block for 3 h 35 min (`RosterTest.ExpectedFailureUsersSignInWithinTenMinutesAfterSeventeenMembersVanish`). So does a `restore` that cannot prove which roster was the last

@@ -303,7 +303,13 @@ void ReplicatedState::advance_epoch(SessionRow& row, const SignInCommand& comman
   if (command.certificate) {
     row.previous_counter = row.resume_counter % (1U << previous_counter_bit_count);
     row.starts_login = starts_login(row, command) ? 1 : 0;
-    if (row.starts_login != 0) {
+    if (row.starts_login != 0 && is_resume && rules_ >= LogRules::version_0_4 &&
+        login_times_.find_installation_id(row.user) == 0) {
+      // A session of version 0.2 gets its first certificate, so there is none to fence.
+      row.epoch = std::max(row.epoch, epoch_floor_) + 1;
+      rosters_.add_detail({row.user, row.epoch, get_installation_tag(get_installation_id(command))},
+                          /*is_urgent=*/false);
+    } else if (row.starts_login != 0) {
       raise_login_epoch(row, get_installation_id(command));
     }
   } else {

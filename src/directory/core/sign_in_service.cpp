@@ -38,11 +38,13 @@ std::optional<proto::Command> build_migration(const crypto::Suite& suite, UserId
   return command;
 }
 
+/// A session of version 0.2 has no installation id, and no certificate that a resume could replace.
 bool is_replacement(const ReplicatedState& state, const SignInCommand& resume) {
   const auto lock = state.lock_for_reading();
   const SessionRow* row = state.get_sessions().find_row(resume.user);
   return row != nullptr && row->owner_id == resume.owner_id &&
-         row->resume_counter < resume.condition && row->epoch != resume.certificate->login_epoch;
+         row->resume_counter < resume.condition && row->epoch != resume.certificate->login_epoch &&
+         state.get_login_times().find_installation_id(resume.user) != 0;
 }
 
 /// Returns whether `verifier` is that of a token which `device` has presented. The result tells a

@@ -51,6 +51,10 @@ TEST_P(PartialPartitionTest, OtherReplicasRunTheFenceOfItsSignIn) {
 }
 
 TEST_P(PartialPartitionTest, FirstRosterGetsItsLease) {
+  // The tables load for longer than a replica takes to notice an absence.
+  for (int batch = 0; batch < 8; ++batch) {
+    add_rows(4000);
+  }
   cut_count = 14;
   add_witnesses(witness::roster_size);
   EXPECT_TRUE(wait_for_coverage(1min));

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "directory/core/login_times.hpp"
 #include "roster_world.hpp"
 
 namespace cedarline::test {
@@ -202,6 +203,24 @@ TEST_F(RosterHandoverTest, SecondRestoreBeforeTheFirstLeaseProvesTheSameRoster) 
   EXPECT_EQ(load_table().get_rosters().size(), 1U);
   network.run_for(witness::lease_wait);
   EXPECT_TRUE(load_table().get_rosters().empty());
+}
+
+TEST_F(RosterHandoverTest, SessionWithoutACertificateResumesDuringTheWaitButItsCopyDoesNot) {
+  add_roster();
+  stop_members(witness::roster_size);
+  for (DirectoryCluster::Replica& replica : cluster.replicas) {
+    directory::LoginTimes(replica.store).record_login(crypto::derive_user_id("ann"), {}, 0);
+  }
+  network.run_for(2s);
+  cluster.restore_backup(cluster.create_backup());
+  const auto try_resume_without_certificate = [&] {
+    ++old_device->identity.instance;
+    old_device->restart_process();
+    return old_device->wait_until_signed_in(handover_timeout);
+  };
+  EXPECT_TRUE(try_resume_without_certificate());
+  network.run_for(1s);
+  EXPECT_FALSE(try_resume_without_certificate());
 }
 
 TEST_F(RosterHandoverTest, OperatorOfOneReplicaEndsTheWait) {
