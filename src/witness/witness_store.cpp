@@ -47,15 +47,23 @@ WitnessStore::WitnessStore(const overlay::Environment& environment, const crypto
   keys_ = environment.suite.derive_signing_keys(keys_.seed);
 }
 
-// A password sign-in states the erasure if the record is absent.
+// A password sign-in states the erasure if StateKey::witness is absent. So the erased key stays in
+// place of the snapshot, for the notices of later processes.
 void WitnessStore::discard_records(const proto::StoredState& changes) {
   state_ = {};
   generation_ = 0;
-  if (changes.state_location() != 0 &&
-      changes.state_location() == records_.get_identity().location) {
-    erased_seed_ = wire::parse_fixed_field<crypto::Key>(changes.key_seed());
+  const proto::StoredState stored =
+      changes.key_seed().empty()
+          ? load_record(records_, StateKey::witness_table).value_or(proto::StoredState())
+          : changes;
+  if (stored.state_location() != 0 && stored.state_location() == records_.get_identity().location) {
+    erased_seed_ = wire::parse_fixed_field<crypto::Key>(stored.key_seed());
+    proto::StoredState erased_key;
+    erased_key.set_key_seed(stored.key_seed());
+    erased_key.set_state_location(stored.state_location());
+    records_.queue_record(StateKey::witness_table, encode_record(erased_key));
   }
-  if (records_.load_record(StateKey::witness)) {
+  if (erased_seed_ || records_.load_record(StateKey::witness)) {
     records_.queue_record(StateKey::witness, {});
   }
 }

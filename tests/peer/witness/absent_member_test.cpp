@@ -74,6 +74,15 @@ TEST_F(AbsentMemberTest, MembersThatAreRestoredFromABackupAreErasedWithoutAPassw
   }
 }
 
+TEST_F(AbsentMemberTest, RestoredMembersThatRestartBeforeTheDirectoryReturnsAreErased) {
+  kill_directory();
+  restart_members([](WholePeer& member) { ++member.identity.instance; });
+  network.run_for(5s);
+  restart_members([](WholePeer& /*member*/) {});
+  cluster.restart_replicas();
+  EXPECT_TRUE(try_takeover(1min));
+}
+
 TEST_F(AbsentMemberTest, CopiesAtOtherLocationsEraseNothing) {
   restart_members([](WholePeer& member) {
     ++member.identity.instance;
