@@ -17,6 +17,8 @@ namespace {
 
 constexpr Duration status_poll_interval = 20ms;
 constexpr Duration retry_delay_min = 200ms;
+/// A command of this age precedes every login.
+constexpr Duration command_age_max = std::chrono::years(30);
 
 std::optional<Error> create_and_sign_in(Client& client, const Account& account,
                                         const AutomaticSignIn& sign_in,
@@ -80,14 +82,16 @@ void generate_account_file(const std::filesystem::path& path, std::string_view u
 }
 
 std::optional<Error> AutomaticSignIn::try_sign_in(Client& client, const Account& account) const {
-  client.runner_->backdate_sign_ins(command_time_);
+  client.runner_->backdate_sign_ins(
+      marker_ != nullptr && marker_->is_set() ? command_time_ - command_age_max : command_time_);
   return client.sign_in(account.user, account.password).error;
 }
 
 void establish_session(Client& client, const Account& account,
                        const std::function<bool(Duration)>& sleep_for,
-                       const std::function<void(const Error&)>& report_refusal) {
-  const AutomaticSignIn sign_in;
+                       const std::function<void(const Error&)>& report_refusal,
+                       const SessionMarker* marker) {
+  const AutomaticSignIn sign_in(marker);
   Duration delay{};
   while (sleep_for(delay)) {
     const TimePoint start_time = runtime::read_boot_clock();

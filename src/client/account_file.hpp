@@ -3,6 +3,7 @@
 
 #include "base/time.hpp"
 #include "cedarline/client.hpp"
+#include "client/session_marker.hpp"
 #include "runtime/clock.hpp"
 
 namespace cedarline::client {
@@ -30,9 +31,13 @@ void generate_account_file(const std::filesystem::path& path, std::string_view u
 /// given when this was constructed, so none displaces a login that the user has made since.
 class AutomaticSignIn {
  public:
+  /// While `marker` is set, the login displaces only one of its own state directory.
+  explicit AutomaticSignIn(const SessionMarker* marker) : marker_(marker) {}
+
   std::optional<Error> try_sign_in(Client& client, const Account& account) const;
 
  private:
+  const SessionMarker* marker_;
   TimePoint command_time_ = runtime::read_boot_clock();
 };
 
@@ -41,6 +46,7 @@ class AutomaticSignIn {
 /// creation, which raise no event. Throws InputError after a final refusal.
 void establish_session(Client& client, const Account& account,
                        const std::function<bool(Duration)>& sleep_for,
-                       const std::function<void(const Error&)>& report_refusal = {});
+                       const std::function<void(const Error&)>& report_refusal = {},
+                       const SessionMarker* marker = nullptr);
 
 }  // namespace cedarline::client

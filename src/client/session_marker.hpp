@@ -11,20 +11,19 @@ namespace cedarline::client {
 /// start. So a file in the state directory marks each session until its end has been handled.
 class SessionMarker {
  public:
-  explicit SessionMarker(std::filesystem::path state_directory)
-      : state_directory_(std::move(state_directory)) {}
+  SessionMarker(const std::filesystem::path& state_directory, std::string user)
+      : path_(state_directory / "held-session"), user_(std::move(user)) {}
 
-  /// Call it before the Client is constructed.
-  bool has_unhandled_takeover() const;
+  /// Without a session, this means that a takeover may have ended the last one.
+  bool is_set() const;
   /// Takes each event of the Client. Throws std::system_error.
   void handle_event(const Event& event) const;
   /// Call it once the takeover is recorded or reported.
   void acknowledge_takeover() const;
 
  private:
-  std::filesystem::path get_path() const { return state_directory_ / "held-session"; }
-
-  std::filesystem::path state_directory_;
+  std::filesystem::path path_;
+  std::string user_;
 };
 
 }  // namespace cedarline::client

@@ -3,7 +3,6 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include "base/retry_after.hpp"
 #include "client/account_file.hpp"
 #include "client/session_marker.hpp"
 #include "console/consoles.hpp"
@@ -34,13 +33,7 @@ bool run_unattended_peer(ClientOptions options, const std::filesystem::path& acc
                  .user = account.user,
                  .error = error});
   };
-  const client::SessionMarker marker(options.state_directory);
-  if (marker.has_unhandled_takeover()) {
-    print_refusal({ErrorCode::superseded, "another login or the operator has ended the session",
-                   to_milliseconds(default_retry_after)});
-    marker.acknowledge_takeover();
-    return false;
-  }
+  const client::SessionMarker marker(options.state_directory, account.user);
   std::atomic<bool> is_superseded = false;
   options.on_event = [&, print_warning = options.on_warning](const Event& event) {
     try {
@@ -69,7 +62,7 @@ bool run_unattended_peer(ClientOptions options, const std::filesystem::path& acc
     return !is_superseded;
   };
   for (Duration delay{}; sleep_unless_superseded(delay); delay = session_check_interval) {
-    client::establish_session(client, account, sleep_unless_superseded, print_refusal);
+    client::establish_session(client, account, sleep_unless_superseded, print_refusal, &marker);
   }
   return !is_superseded;
 }

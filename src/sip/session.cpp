@@ -134,12 +134,8 @@ void Session::run_thread() {
     }
     lock.unlock();
     try {
-      if (marker_.has_unhandled_takeover()) {
-        record_takeover();
-      } else {
-        Client client(create_client_options());
-        maintain_session(client);
-      }
+      Client client(create_client_options());
+      maintain_session(client);
     } catch (const std::exception& error) {
       log_message(account_.user, fmt::format("cannot start: {}", error.what()));
       set_state(State::refused);
@@ -198,7 +194,7 @@ void Session::maintain_session(Client& client) {
 
 Duration Session::try_sign_in(Client& client) {
   if (!sign_in_) {
-    sign_in_.emplace();
+    sign_in_.emplace(&marker_);
   }
   if (!sleep_while_active({}) || !sign_in_slots_.try_acquire()) {
     return start_poll_interval;

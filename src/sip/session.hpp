@@ -67,7 +67,7 @@ class Session {
   const Callbacks callbacks_;
   const std::filesystem::path takeover_file_;
   const std::filesystem::path state_directory_;
-  const client::SessionMarker marker_{state_directory_};
+  const client::SessionMarker marker_{state_directory_, account_.user};
   /// Until it is granted or superseded, also while the session is inactive. Only `thread_` uses it.
   std::optional<client::AutomaticSignIn> sign_in_;
 

@@ -105,3 +105,18 @@ def test_unattended_peer_that_is_killed_in_a_takeover_exits_once(network: Networ
     assert start_unattended_peer(network).process.wait(DEFAULT_TIMEOUT) == SUPERSEDED_STATUS
     check_session_is_kept(laptop)
     start_unattended_peer(network).wait_for_event("signed_in")
+
+
+@pytest.mark.parametrize("is_signed_out", [True, False])
+def test_session_that_has_ended_without_a_takeover_is_replaced(network: Network,
+                                                               is_signed_out: bool) -> None:
+    peer = start_unattended_peer(network)
+    peer.wait_for_event("signed_in")
+    peer.stop_process()
+    if is_signed_out:
+        peer = network.start_peer("unattended")
+        peer.run_command("sign_out")
+        peer.stop_process()
+    else:
+        (network.directory / "unattended/session").unlink()
+    start_unattended_peer(network).wait_for_event("signed_in")
