@@ -29,4 +29,4 @@ The SSRC alone would not do, because some phones use a constant one. A phone who
 The file is not synchronized, so a power loss can forget the last 30 s of calls.
 
 **Cost.** `@rtp-port` gains 24 bytes for each port; the flags of version 0.3 count as the oldest entries. A call writes it about four times. A trunk that states its public IP behind a NAT needs its RTP ports forwarded.
-A phone behind a NAT that states a new address, but keeps its old socket and a rewritten port, is not heard.
+After a re-INVITE with a new address, [an old stream that continues alone](../bugs/new-sdp-address-of-same-socket-silences-call.md) for 0.5 s has the call until a new one starts.

@@ -7,6 +7,8 @@ namespace {
 
 /// MAX_DROPOUT of RFC 3550, appendix A.1.
 constexpr std::uint16_t sequence_gap_max = 3000;
+/// Half a second. A stream that has moved ends sooner.
+constexpr int retired_packet_count_max = 25;
 
 bool is_continuation(const RtpSource& earlier, const RtpSource& later) {
   const auto gap = static_cast<std::uint16_t>(later.sequence - earlier.sequence);
@@ -33,6 +35,7 @@ void RtpSourceSelector::apply_description(const Address& stated_address, std::ui
   retired_address_ = selected_ ? std::optional(selected_->address) : std::nullopt;
   is_retired_source_accepted_ =
       selected_ && is_direct() && selected_->address.port != stated_address_.port;
+  retired_packet_count_ = 0;
   selected_.reset();
   stated_address_ = stated_address;
   host_ip_ = host_ip;
@@ -40,6 +43,7 @@ void RtpSourceSelector::apply_description(const Address& stated_address, std::ui
 
 bool RtpSourceSelector::accept_packet(const RtpSource& source) {
   const bool is_stated = source.address.port == stated_address_.port;
+  const bool is_retired = !is_stated && source.address == retired_address_;
   const bool is_selected = selected_ && source.address == selected_->address;
   if (!is_selected && !(is_stated && is_direct())) {
     if (std::ranges::any_of(excluded_sources_, [&](const RtpSource& excluded) {
@@ -48,7 +52,7 @@ bool RtpSourceSelector::accept_packet(const RtpSource& source) {
       exclude_source(source);
       return false;
     }
-    if (!is_stated && source.address == retired_address_) {
+    if (is_retired && (selected_ || ++retired_packet_count_ < retired_packet_count_max)) {
       return is_retired_source_accepted_ && !selected_;
     }
     if (!is_stated && selected_ && !is_replaceable_ && !is_continuation(*selected_, source)) {
@@ -56,7 +60,7 @@ bool RtpSourceSelector::accept_packet(const RtpSource& source) {
     }
   }
   selected_ = source;
-  is_replaceable_ = false;
+  is_replaceable_ = is_retired;
   return true;
 }
 

@@ -1,7 +1,8 @@
 // Decides, without I/O, which sender on a call's host is the call's other end, and where RTP goes.
 // Behind a NAT the SDP does not name that sender, and other phones share its IP address. So:
 // - A stream of an earlier call, or one that precedes the gateway's SDP, is never selected.
-// - Each offer and answer admits one new stream. A new address in it retires the selected one.
+// - Each offer and answer admits one new stream. A new address in it retires the selected one,
+//   unless that continues alone: then only the description has changed.
 // - Otherwise only the SDP's own port, or the selected stream from a new port, replaces it.
 #pragma once
 
@@ -44,12 +45,13 @@ class RtpSourceSelector {
   Address stated_address_;
   std::uint32_t host_ip_ = 0;
   std::optional<RtpSource> selected_;
-  /// The selected source has sent nothing since the latest description.
+  /// The selected source has sent nothing since the latest description, or is the retired one.
   bool is_replaceable_ = false;
   /// The source that was selected when the stated address last changed.
   std::optional<Address> retired_address_;
   /// It was not the port that its end received on, so it may also send for the new address.
   bool is_retired_source_accepted_ = false;
+  int retired_packet_count_ = 0;
   std::vector<RtpSource> excluded_sources_;
 };
 

@@ -5,9 +5,11 @@
 #include <spandsp/bit_operations.h>
 #include <spandsp/g711.h>
 #include <spandsp/private/g711.h>
+#include <spandsp/plc.h>
 // clang-format on
 
 #include <algorithm>
+#include <cstring>
 #include <utility>
 
 #include "base/check.hpp"
@@ -19,8 +21,6 @@ namespace {
 constexpr Rate audio_duration_rate{.units_per_second = 1.05, .burst_units = 0.6};
 /// A longer gap is a pause, which produce_frame fills.
 constexpr int concealed_packet_count_max = 3;
-/// Buffered frames that so many intervals have not needed only add delay, and are dropped.
-constexpr int window_frame_count_max = 50;
 /// A sequence number further behind means that the sender has restarted (RFC 3550, appendix A.1).
 constexpr int reordered_packet_count_max = 100;
 /// An Opus packet whose one frame of 20 ms is empty. Its decoder conceals it (RFC 6716, 3.2.1).
@@ -39,12 +39,17 @@ int count_opus_samples(ByteView packet) {
 
 }  // namespace
 
+struct InboundTranscoder::G711Concealer {
+  plc_state_t state{};
+};
+
 InboundTranscoder::InboundTranscoder(PayloadFormat format)
     : format_(format),
       rate_(get_clock_rate(format.codec)),
       opus_decoder_(format.codec == Codec::opus ? opus_decoder_create(rate_, 1, nullptr) : nullptr,
                     opus_decoder_destroy),
-      encoder_(rate_) {
+      encoder_(rate_),
+      g711_concealer_(opus_decoder_ ? nullptr : std::make_shared<G711Concealer>()) {
   CEDARLINE_CHECK(opus_decoder_ != nullptr || format.codec != Codec::opus);
   encoder_.reduce_complexity();
 }
@@ -58,10 +63,8 @@ void InboundTranscoder::add_packet(TimePoint now, const RtpPacket& packet) {
       sample_count > rate_ * packet_duration_max / 1s) {
     return;
   }
-  const int concealed_count = std::exchange(concealed_sample_count_, 0);
-  const int missing_count = *lost_count <= concealed_packet_count_max
-                                ? std::max(*lost_count * sample_count - concealed_count, 0)
-                                : 0;
+  const int missing_count =
+      *lost_count <= concealed_packet_count_max ? *lost_count * sample_count : 0;
   if (!duration_limiter_.try_consume(now, audio_duration_rate,
                                      static_cast<double>(missing_count + sample_count) / rate_)) {
     return;
@@ -70,23 +73,36 @@ void InboundTranscoder::add_packet(TimePoint now, const RtpPacket& packet) {
     append_samples({}, missing_count);
   }
   append_samples(packet.payload, sample_count);
+
+  const std::size_t frame_size = audio::count_frame_samples(rate_);
+  audio::PcmView remaining = samples_;
+  for (; remaining.size() >= frame_size; remaining = remaining.subspan(frame_size)) {
+    Bytes frame(frame_size * sizeof(std::int16_t));
+    std::memcpy(frame.data(), remaining.data(), frame.size());
+    jitter_buffer_.insert_frame(decoded_frame_count_++, std::move(frame));
+  }
+  samples_.erase(samples_.begin(), samples_.end() - std::ssize(remaining));
 }
 
 Bytes InboundTranscoder::produce_frame() {
   const int frame_size = static_cast<int>(audio::count_frame_samples(rate_));
-  if (count_buffered_frames() == 0) {
-    append_samples({}, frame_size);
-    concealed_sample_count_ = std::min(concealed_sample_count_ + frame_size, rate_);
+  audio::PcmFrame samples{};
+  const Bytes frame = jitter_buffer_.pop_frame();
+  if (!frame.empty()) {
+    std::memcpy(samples.data(), frame.data(), frame.size());
+    if (g711_concealer_) {
+      plc_rx(&g711_concealer_->state, samples.data(), frame_size);
+    }
+  } else {
+    ++concealed_frame_count_;
+    if (g711_concealer_) {
+      plc_fillin(&g711_concealer_->state, samples.data(), frame_size);
+    } else if (opus_decode(opus_decoder_.get(), nullptr, 0, samples.data(), frame_size,
+                           /*decode_fec=*/0) != frame_size) {
+      samples.fill(0);
+    }
   }
-  Bytes frame = encoder_.encode_frame(audio::PcmView(samples_).first(frame_size));
-  surplus_frame_count_ = std::min(surplus_frame_count_, count_buffered_frames() - 1);
-  std::ptrdiff_t removed_count = 1;
-  if (++window_frame_count_ == window_frame_count_max) {
-    window_frame_count_ = 0;
-    removed_count += static_cast<std::ptrdiff_t>(std::exchange(surplus_frame_count_, SIZE_MAX));
-  }
-  samples_.erase(samples_.begin(), samples_.begin() + removed_count * frame_size);
-  return frame;
+  return encoder_.encode_frame(audio::PcmView(samples).first(frame_size));
 }
 
 std::optional<int> InboundTranscoder::advance_sequence(const RtpPacket& packet) {

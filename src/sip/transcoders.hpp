@@ -2,6 +2,7 @@
 #pragma once
 
 #include "audio/codec.hpp"
+#include "audio/jitter_buffer.hpp"
 #include "base/rate_limiter.hpp"
 #include "sip/codecs.hpp"
 #include "sip/rtp_packet.hpp"
@@ -22,14 +23,18 @@ class InboundTranscoder {
   /// Conceals lost packets. Drops one that is late, malformed, of another payload type, or ahead of
   /// real time.
   void add_packet(TimePoint now, const RtpPacket& packet);
-  /// Call it every 20 ms. It conceals missing audio, which makes the buffer as long as the jitter.
+  /// Call it every 20 ms. It conceals a frame that the jitter buffer lacks.
   Bytes produce_frame();
-  std::size_t count_buffered_frames() const {
-    return samples_.size() / audio::count_frame_samples(rate_);
+  void clear_buffer() {
+    samples_.clear();
+    jitter_buffer_ = {};
   }
-  void clear_buffer() { samples_.clear(); }
+  std::uint32_t get_decoded_frame_count() const { return decoded_frame_count_; }
+  std::uint32_t get_concealed_frame_count() const { return concealed_frame_count_; }
 
  private:
+  struct G711Concealer;
+
   /// Returns how many packets are missing before `packet`, or nothing if it is late.
   std::optional<int> advance_sequence(const RtpPacket& packet);
   /// An empty `payload` is concealed.
@@ -40,12 +45,14 @@ class InboundTranscoder {
   /// Null for G.711.
   std::unique_ptr<OpusDecoder, decltype(&opus_decoder_destroy)> opus_decoder_;
   audio::Encoder encoder_;
+  /// Opus has its decoder for that.
+  std::shared_ptr<G711Concealer> g711_concealer_;
+  /// Less than a frame, between packets.
   std::vector<std::int16_t> samples_;
-  /// By produce_frame, since the last packet.
-  int concealed_sample_count_ = 0;
-  /// The fewest frames that produce_frame has left in the buffer in the current window.
-  std::size_t surplus_frame_count_ = SIZE_MAX;
-  int window_frame_count_ = 0;
+  /// Its frames are PCM.
+  audio::JitterBuffer jitter_buffer_;
+  std::uint32_t decoded_frame_count_ = 0;
+  std::uint32_t concealed_frame_count_ = 0;
   RateLimiter duration_limiter_;
   std::optional<std::uint32_t> source_id_;
   std::uint16_t sequence_ = 0;

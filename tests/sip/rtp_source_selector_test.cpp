@@ -82,6 +82,23 @@ TEST_F(RtpSourceSelectorTest, NewAddressRetiresTheOldStream) {
   }
 }
 
+TEST_F(RtpSourceSelectorTest, RetiredStreamThatContinuesAloneIsSelectedUntilANewOneStarts) {
+  for (const std::uint32_t first_ip : {private_ip, host_ip}) {
+    selector = RtpSourceSelector(false);
+    describe_address(first_ip, 4000);
+    EXPECT_TRUE(send_packet(50, 7, 0));
+    describe_address(host_ip, 4002);
+    for (std::uint16_t sequence = 1; sequence <= 25; ++sequence) {
+      EXPECT_THAT(selector.list_destination_ports(), ElementsAre(4002));
+      send_packet(50, 7, sequence);
+    }
+    EXPECT_TRUE(send_packet(50, 7, 26));
+    EXPECT_THAT(selector.list_destination_ports(), ElementsAre(4002, 50));
+    EXPECT_TRUE(send_packet(51, 8, 1));
+    EXPECT_FALSE(send_packet(50, 7, 27));
+  }
+}
+
 TEST_F(RtpSourceSelectorTest, TrunkReceivesOnlyOnItsStatedPort) {
   selector = RtpSourceSelector(/*is_trunk=*/true);
   for (const std::uint16_t port : {4000, 4002}) {

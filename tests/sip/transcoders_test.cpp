@@ -27,8 +27,9 @@ class InboundTranscoderTest : public ::testing::Test {
   /// Returns how many frames the packet has yielded.
   std::size_t add_packet(std::uint16_t sequence, const Bytes& payload, std::uint8_t type = 0) {
     frame_sizes.clear();
+    const std::uint32_t earlier_count = transcoder.get_decoded_frame_count();
     transcoder.add_packet(now, {.payload_type = type, .sequence = sequence, .payload = payload});
-    while (transcoder.count_buffered_frames() > 0) {
+    while (frame_sizes.size() < transcoder.get_decoded_frame_count() - earlier_count) {
       frame_sizes.push_back(transcoder.produce_frame().size());
     }
     return frame_sizes.size();
@@ -86,36 +87,22 @@ TEST_F(InboundTranscoderTest, PauseOfTheSenderYieldsFramesOfTheSameSize) {
         transcoder.add_packet(now, {.sequence = index, .payload = payload});
       }
       EXPECT_EQ(transcoder.produce_frame().size(), audio::encoded_frame_size);
-      EXPECT_EQ(transcoder.count_buffered_frames(), 0);
     }
   }
 }
 
-TEST_F(InboundTranscoderTest, LostPacketIsConcealedOnce) {
-  add_packet(1, payload_of_20_ms);
-  transcoder.produce_frame();
-  EXPECT_EQ(add_packet(4, payload_of_20_ms), 2);
-}
-
-TEST_F(InboundTranscoderTest, BufferCoversTheJitterAndShrinksAfterAStall) {
+TEST_F(InboundTranscoderTest, RecurringStallsCauseNoGapOnceTheBufferHasAdapted) {
   std::uint16_t sequence = 0;
-  // Returns how many intervals have found the buffer empty.
-  const auto run_intervals = [&](int interval_count, int burst_size) {
-    int underflow_count = 0;
-    for (int index = 1; index <= interval_count; ++index, now += 20ms) {
-      for (int count = 0; index % burst_size == 0 && count < burst_size; ++count) {
-        transcoder.add_packet(now, {.sequence = ++sequence, .payload = payload_of_20_ms});
-      }
-      underflow_count += transcoder.count_buffered_frames() == 0 ? 1 : 0;
-      transcoder.produce_frame();
+  std::uint32_t adapted_count = 0;
+  for (int index = 0; index < 3000; ++index, now += 20ms) {
+    // The packets of 80 ms are late, every 2.5 s.
+    for (; index % 125 < 121 && sequence <= index; ++sequence) {
+      transcoder.add_packet(now, {.sequence = sequence, .payload = payload_of_20_ms});
     }
-    return underflow_count;
-  };
-  EXPECT_EQ(run_intervals(400, 4), 3);
-  run_intervals(20, 20);
-  EXPECT_EQ(transcoder.count_buffered_frames(), 19);
-  EXPECT_EQ(run_intervals(100, 1), 0);
-  EXPECT_EQ(transcoder.count_buffered_frames(), 0);
+    transcoder.produce_frame();
+    adapted_count = index < 250 ? transcoder.get_concealed_frame_count() : adapted_count;
+  }
+  EXPECT_EQ(transcoder.get_concealed_frame_count(), adapted_count);
 }
 
 TEST(OutboundTranscoder, EachIntervalHasAPayloadOf20Milliseconds) {
