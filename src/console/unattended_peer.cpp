@@ -1,8 +1,6 @@
 #include <atomic>
 #include <future>
 
-#include <absl/cleanup/cleanup.h>
-
 #include "client/account_file.hpp"
 #include "client/session_marker.hpp"
 #include "console/consoles.hpp"
@@ -46,25 +44,27 @@ bool run_unattended_peer(ClientOptions options, const std::filesystem::path& acc
     }
     print_event(event);
   };
-  // It runs after the client's last event.
-  const absl::Cleanup acknowledge_takeover = [&] {
-    if (is_superseded) {
-      marker.acknowledge_takeover();
+  {
+    Client client(std::move(options));
+    // Two machines with one account would otherwise displace each other without end.
+    const auto sleep_unless_superseded = [&](Duration delay) {
+      if (signal.wait_for(delay)) {
+        return false;
+      }
+      wait_for_earlier_handlers(client);
+      return !is_superseded;
+    };
+    for (Duration delay{}; sleep_unless_superseded(delay); delay = session_check_interval) {
+      client::establish_session(client, account, sleep_unless_superseded, print_refusal, &marker);
     }
-  };
-  Client client(std::move(options));
-  // Two machines with one account would otherwise displace each other without end.
-  const auto sleep_unless_superseded = [&](Duration delay) {
-    if (signal.wait_for(delay)) {
-      return false;
-    }
-    wait_for_earlier_handlers(client);
-    return !is_superseded;
-  };
-  for (Duration delay{}; sleep_unless_superseded(delay); delay = session_check_interval) {
-    client::establish_session(client, account, sleep_unless_superseded, print_refusal, &marker);
   }
-  return !is_superseded;
+  // Nobody acts on the exit status of a peer that they have stopped, so its next start reports the
+  // takeover.
+  if (is_superseded && !signal.wait_for({})) {
+    marker.acknowledge_takeover();
+    return false;
+  }
+  return true;
 }
 
 }  // namespace cedarline::console

@@ -3,6 +3,7 @@
 #include <clocale>
 #include <fstream>
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include "api/command_table.hpp"
@@ -125,9 +126,10 @@ TEST(JsonProtocol, StopsAtTheFirstNestedObject) {
 
 TEST(JsonProtocol, RefusesDeeplyNestedArraysUnderEveryKey) {
   const std::string array = std::string(200'000, '[') + std::string(200'000, ']');
-  for (const std::string key : {R"("command":)", R"("command":"call","call_id":)",
-                                R"("command":"call","user":)", R"("command":"call","extra":)"}) {
-    expect_refusal(R"({"id":1,)" + key + array + "}", "1", "nested over 16 levels");
+  for (const std::string_view key :
+       {R"("command":)", R"("command":"call","call_id":)", R"("command":"call","user":)",
+        R"("command":"call","extra":)"}) {
+    expect_refusal(fmt::format(R"({{"id":1,{}{}}})", key, array), "1", "nested over 16 levels");
   }
 }
 

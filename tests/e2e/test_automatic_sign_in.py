@@ -120,3 +120,17 @@ def test_session_that_has_ended_without_a_takeover_is_replaced(network: Network,
     else:
         (network.directory / "unattended/session").unlink()
     start_unattended_peer(network).wait_for_event("signed_in")
+
+
+def test_takeover_that_arrives_with_sigterm_is_reported_by_some_start(network: Network) -> None:
+    laptop = network.start_peer("laptop")
+    for _ in range(6):
+        peer = start_unattended_peer(network)
+        peer.wait_for_event("signed_in")
+        peer.process.send_signal(signal.SIGSTOP)
+        laptop.sign_in("ann")
+        peer.process.send_signal(signal.SIGTERM)
+        peer.process.send_signal(signal.SIGCONT)
+        if peer.process.wait(DEFAULT_TIMEOUT) != SUPERSEDED_STATUS:
+            assert start_unattended_peer(network).process.wait(DEFAULT_TIMEOUT) == SUPERSEDED_STATUS
+        laptop.run_command("get_profile")
