@@ -171,7 +171,7 @@ bool CommandQueue::is_waiting_for_sign_in(CommandKind kind) const {
   return needs_session(kind) &&
          ((session_.get_password_sign_in_user() != nullptr &&
            (needs_directory(kind) || !session_.has_interim_session())) ||
-          session_.is_replacement_open(needs_directory(kind)) ||
+          (needs_directory(kind) && session_.is_replacement_open(/*needs_directory=*/true)) ||
           (kind == set_presence && session_.is_signing_in() && !session_.is_session_reported()));
 }
 
@@ -180,6 +180,10 @@ TimePoint CommandQueue::get_wait_end(const WaitingCommand& entry) const {
   if (has_conflict(entry.command) || is_waiting_for_sign_in(kind)) {
     return entry.arrival_time + command_timeout +
            (is_session_change(kind) ? overlay::storage_grace : Duration{});
+  }
+  if (needs_session(kind) && session_.is_replacement_open(/*needs_directory=*/false)) {
+    return std::min(entry.arrival_time + command_timeout,
+                    session_.get_replacement_hold_end(entry.arrival_time));
   }
   if (entry.refusal && (!session_.get_user_name().empty() || session_.is_signing_in())) {
     return entry.arrival_time + invalid_sign_in_delay;

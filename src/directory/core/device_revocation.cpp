@@ -10,24 +10,18 @@ constexpr int token_nonces_max = 2;
 /// Returns the owner ids of the device that `request` has proved to hold.
 std::vector<std::uint64_t> derive_owner_ids(const ServiceContext& context,
                                             const proto::DeviceRevocation& request,
-                                            const crypto::PublicKey& device_key) {
+                                            const crypto::PublicKey& device_key,
+                                            bool has_device_key) {
   const Authority& authority = context.authority;
   const CredentialId device{UserId{request.user()}, request.device_id()};
-  const auto is_proved = [&](const crypto::Key& device_secret) {
-    return crypto::are_secrets_equal(derive_revocation_proof(context.suite, device_secret),
-                                     as_byte_view(request.secret_proof()));
-  };
-  const bool has_legacy_secret = is_proved(authority.derive_legacy_device_secret(device));
-  const bool has_secret =
-      has_legacy_secret ||
-      std::ranges::any_of(authority.get_keys().generations, [&](const KeyGeneration& generation) {
-        return is_proved(authority.derive_device_secret(generation, device));
-      });
+  const bool has_legacy_secret = crypto::are_secrets_equal(
+      derive_revocation_proof(context.suite, authority.derive_legacy_device_secret(device)),
+      as_byte_view(request.secret_proof()));
   std::vector<std::uint64_t> owner_ids;
   for (const std::uint64_t nonce : request.token_nonces()) {
     // A nonce is a secret that outlasts key rotations, except the first one of version 0.3. The
     // device's id and public key are visible on the path.
-    if (has_secret || nonce != 0) {
+    if (has_device_key || nonce != 0) {
       owner_ids.push_back(authority.derive_owner_id(
           device.id, derive_resume_token(context.suite, device.user, device_key, nonce)));
     }
@@ -49,14 +43,16 @@ std::optional<SessionRow> find_owned_row(const ReplicatedState& state, UserId us
 }  // namespace
 
 bool propose_device_revocation(TimePoint now, const ServiceContext& context,
-                               const Requester& requester, const proto::DeviceRevocation& request) {
+                               const Requester& requester, const crypto::PublicKey& request_key,
+                               const proto::DeviceRevocation& request) {
   const auto device_key = wire::parse_fixed_field<crypto::PublicKey>(request.device_key());
   if (!device_key || request.token_nonces_size() > token_nonces_max ||
       request.chosen_presence() > to_underlying(Presence::invisible)) {
     return false;
   }
   const UserId user{request.user()};
-  const std::vector<std::uint64_t> owner_ids = derive_owner_ids(context, request, *device_key);
+  const std::vector<std::uint64_t> owner_ids =
+      derive_owner_ids(context, request, *device_key, *device_key == request_key);
   // If this replica was behind, or a copy has resumed meanwhile, the client retransmits.
   PendingAnswer answer = [&context, requester, user, owner_ids](TimePoint /*now*/) {
     if (!find_owned_row(context.state, user, owner_ids)) {

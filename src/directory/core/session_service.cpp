@@ -432,7 +432,9 @@ void SessionService::answer_request(TimePoint now, const PendingSessionRequest& 
   } else if (row == nullptr || row->get_epoch() < Epoch{request.epoch()}) {
     // The state was restored from a backup that is older than the session.
     context_.sender.send_failure(pending.requester, {ErrorCode::not_signed_in});
-  } else if (row->has_expired_certificate() && row->get_epoch() == Epoch{request.epoch()}) {
+  } else if (row->session_id == 0 &&
+             get_login_epoch(row->get_epoch()) == get_login_epoch(Epoch{request.epoch()})) {
+    // The certificate has expired, or a copy of the device has signed out. No login has followed.
     context_.sender.send_failure(
         pending.requester,
         {.code = ErrorCode::not_signed_in,

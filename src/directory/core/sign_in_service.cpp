@@ -193,7 +193,8 @@ bool SignInService::handle_password_request(TimePoint now, const Requester& requ
     return true;
   }
   if (request && request->has_revoke_device()) {
-    return propose_device_revocation(now, context_, requester, request->revoke_device());
+    return propose_device_revocation(now, context_, requester, exchange.ephemeral_key,
+                                     request->revoke_device());
   }
   if (!request || crypto::normalize_user_name(request->user_name()) != request->user_name()) {
     return false;

@@ -126,13 +126,13 @@ std::string DeviceStore::take_provisional_user() {
 }
 
 PendingRevocation DeviceStore::create_revocation() const {
-  return {
-      .user = crypto::derive_user_id(record_.user_name),
-      .device_id = record_.device.id,
-      .device_key = context_.suite.derive_exchange_keys(record_.key_seed).public_key,
-      .token_nonce = record_.token_nonce,
-      .next_token_nonce = record_.next_token_nonce,
-      .secret_proof = directory::derive_revocation_proof(context_.suite, record_.device.secret)};
+  return {.user = crypto::derive_user_id(record_.user_name),
+          .device_id = record_.device.id,
+          .device_key = context_.suite.derive_exchange_keys(record_.key_seed).public_key,
+          .token_nonce = record_.token_nonce,
+          .next_token_nonce = record_.next_token_nonce,
+          .secret_proof = directory::derive_revocation_proof(context_.suite, record_.device.secret),
+          .key_seed = record_.token_nonce == 0 ? record_.key_seed : crypto::Key{}};
 }
 
 // A login of the same user has replaced the previous one at the directory.

@@ -19,8 +19,8 @@ struct UnstoredChoice {
   std::uint32_t presence = 0;
 };
 
-/// A login of this device that the directory has yet to end. Its fields are those of
-/// proto::DeviceRevocation, so whoever reads the state directory cannot resume with them.
+/// A login of this device that the directory has yet to end. The fields of
+/// proto::DeviceRevocation do not let a reader of the state directory resume.
 struct PendingRevocation {
   UserId user{};
   std::uint64_t device_id = 0;
@@ -28,6 +28,9 @@ struct PendingRevocation {
   std::uint64_t token_nonce = 0;
   std::uint64_t next_token_nonce = 0;
   crypto::Key secret_proof{};
+  /// Only if token_nonce is 0, as for a login of version 0.3. That has no other secret which
+  /// outlasts a key rotation, so the device key encrypts the request.
+  crypto::Key key_seed{};
   UnstoredChoice choice;
 };
 

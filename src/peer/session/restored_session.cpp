@@ -9,6 +9,14 @@ namespace cedarline::peer {
 using overlay::Change;
 using overlay::Confirmation;
 
+namespace {
+
+/// A directory that has not answered by then may be down, and the witnesses still have time to
+/// ring.
+constexpr Duration ring_hold_duration = 2s;
+
+}  // namespace
+
 crypto::Ticket Session::sign_ticket(Epoch epoch, crypto::LoginTag login_tag) const {
   const StoredCertificate& stored = device_store_.get_record().certificate.value();
   return crypto::sign_ticket(
@@ -45,6 +53,10 @@ void Session::handle_counter_stored(TimePoint now) {
        .confirmation = Confirmation::none},
       record.certificate->supernode_count});
   active_->resume_token = record.derive_resume_token(context_.suite, record.token_nonce);
+  if (record.certificate->needs_replacement) {
+    active_->may_need_replacement = true;
+    schedule_extension(now);
+  }
   context_.links.set_ticket(&active_->info.ticket);
   context_.broadcast.handle_change(now, Change::signed_in);
 }
@@ -213,6 +225,13 @@ bool Session::is_replacement_due() const {
          !is_session_in_use();
 }
 
+// The resume of a restored session would be its replacement.
+bool Session::is_resume_postponed() const {
+  const auto& stored = device_store_.get_record().certificate;
+  return stored && stored->needs_replacement && is_session_reported() &&
+         (call_party_ || is_dialling_);
+}
+
 bool Session::is_replacement_open(bool needs_directory) const {
   // The previous process may have stopped between a password change and its replacement.
   const DeviceRecord& record = device_store_.get_record();
@@ -224,9 +243,15 @@ bool Session::is_replacement_open(bool needs_directory) const {
           (needs_directory ? sign_in_.is_resume_unsettled() : sign_in_.is_resume_attempt_open()));
 }
 
-// A directory that has not answered by then may be down, and the witnesses still have time to ring.
+// The notice of a replacement that has committed ends the session, and the grant follows.
+TimePoint Session::get_replacement_hold_end(TimePoint arrival_time) const {
+  if (!active_) {
+    return no_deadline;
+  }
+  return is_replacement_due() ? arrival_time + ring_hold_duration : get_ring_hold_end();
+}
+
 TimePoint Session::get_ring_hold_end() const {
-  constexpr Duration ring_hold_duration = 2s;
   return sign_in_.is_resume_attempt_open() && is_replacement_open(/*needs_directory=*/false)
              ? sign_in_.get_attempt_deadline() - command_timeout + ring_hold_duration
              : TimePoint::min();
@@ -256,9 +281,10 @@ void Session::extend_certificate(TimePoint now) {
   send_request(now, std::move(request), now + directory::replacement_extension_interval,
                [this, sequence = active_->write_sequence,
                 was_settled = queue_.is_idle() && !has_unsettled_write()](
-                   TimePoint /*now*/, const Result<directory::proto::Response>& response) {
+                   TimePoint now, const Result<directory::proto::Response>& response) {
                  if (response && response->needs_replacement()) {
                    require_replacement();
+                   expedite_resume(now);
                  } else if (response && was_settled && sequence == active_->write_sequence) {
                    active_->may_need_replacement = false;
                  }

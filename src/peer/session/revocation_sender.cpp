@@ -57,11 +57,12 @@ void RevocationSender::send_next_revocation(TimePoint now) {
   is_attempt_open_ = true;
   const PendingRevocation& revocation = device_store_.get_revocations().front();
   // A retry slot is valid only under the same key.
-  const auto derive_key = [this, device_id = revocation.device_id] {
-    return derive_request_key(
-        context_, context_.suite.derive_key(context_.keys.signing.seed, "revocation",
-                                            wire::Writer().write(device_id).get_view()));
-  };
+  const crypto::Key key_seed =
+      revocation.token_nonce == 0
+          ? revocation.key_seed
+          : context_.suite.derive_key(context_.keys.signing.seed, "revocation",
+                                      wire::Writer().write(revocation.device_id).get_view());
+  const auto derive_key = [this, key_seed] { return derive_request_key(context_, key_seed); };
   client_.send_request(
       now,
       {.key = derive_key(),

@@ -61,6 +61,8 @@ class Session final : public overlay::Component,
   /// Returns whether the replacement of the certificate is about to end the granted session. A
   /// command that `needs_directory` also waits after an unanswered attempt.
   bool is_replacement_open(bool needs_directory) const;
+  /// Returns until when an open replacement delays a command that needs no directory.
+  TimePoint get_replacement_hold_end(TimePoint arrival_time) const;
   /// A replacement waits until the dial has ended.
   void set_dialling(bool is_dialling) { is_dialling_ = is_dialling; }
 
@@ -258,6 +260,7 @@ class Session final : public overlay::Component,
   void require_replacement();
   bool is_session_in_use() const;
   bool is_replacement_due() const;
+  bool is_resume_postponed() const override;
   /// After a password change, keeps the certificate valid until its replacement.
   void schedule_extension(TimePoint now);
   void extend_certificate(TimePoint now);

@@ -40,6 +40,8 @@ constexpr Duration date_error_target = 900ms;
 constexpr Duration unvalidated_grant_age_max = 3s;
 /// A read of the lists that had less time does not show a silent directory, and has no back-off.
 constexpr Duration list_silence_min = 1500ms;
+/// Between two checks of Owner::is_resume_postponed.
+constexpr Duration postponement_interval = 1s;
 /// The notice of an abandoned login would have to be later than this many further ones.
 constexpr std::size_t abandoned_logins_max = 64;
 
@@ -285,6 +287,8 @@ void SignIn::handle_timeout(TimePoint now) {
   if (progress_->is_attempt_open) {
     progress_->timer = now + default_retry_after;
     report_refusal(now, make_hashing_timeout_error().value());
+  } else if (progress_->is_resume() && owner_.is_resume_postponed()) {
+    progress_->timer = now + postponement_interval;
   } else {
     start_attempt(now);
   }

@@ -36,6 +36,8 @@ class SignIn {
     virtual void handle_counter_stored(TimePoint /*now*/) {}
     /// Returns whether `signed_in` has been reported. A resume then reports only a final refusal.
     virtual bool is_session_reported() const { return false; }
+    /// Returns whether the next attempt of the resume must wait.
+    virtual bool is_resume_postponed() const { return false; }
     /// Adds what a restored session has done since the resume began.
     virtual void complete_resume_request(directory::ResumeRequest& /*request*/) const {}
   };

@@ -49,7 +49,8 @@ bool is_write(const Request& request) {
 bool is_served_before_grant(const Request& request) {
   return request.has_get_permit() || request.has_get_location() || request.has_get_supernodes() ||
          request.has_report_role() || request.has_validate_session() || request.has_get_access() ||
-         request.has_sign_out() || request.has_report_missed_calls();
+         request.has_sign_out() || request.has_report_missed_calls() ||
+         request.has_extend_certificate();
 }
 
 std::size_t get_reply_size_max(const Request& request) {

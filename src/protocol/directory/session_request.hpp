@@ -17,7 +17,7 @@ std::size_t get_reply_size_max(const proto::SessionRequest& request);
 bool is_session_request_valid(UserId user, const proto::SessionRequest& request);
 
 /// Returns whether the directory serves `request` before the session's grant. Those are what calls
-/// and the pool need, and the sign-out.
+/// and the pool need, the extension of the certificate, and the sign-out.
 bool is_served_before_grant(const proto::SessionRequest& request);
 
 }  // namespace cedarline::directory

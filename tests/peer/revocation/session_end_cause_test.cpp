@@ -3,6 +3,7 @@
 #include "protocol/directory/plaintext.hpp"
 #include "protocol/directory/token.hpp"
 #include "revocation_world.hpp"
+#include "wire/datagram.hpp"
 
 namespace cedarline::test {
 namespace {
@@ -106,6 +107,19 @@ TEST_F(SessionEndCauseTest, ResumedCopyIsNoTakeoverAfterAPasswordChangeAndAResta
   restart_peer(*device_);
   network.run_for(30s);
   expect_resumed_copy_to_cause_stale_state();
+}
+
+TEST_F(SessionEndCauseTest, SignOutOfACopyIsNoTakeover) {
+  network.filter = [](const Packet& packet) {
+    return !directory::has_type(packet.datagram, directory::DatagramType::resume_request) &&
+           wire::parse_header(packet.datagram)->family != wire::Family::tunnel;
+  };
+  ASSERT_EQ(get_outcome(start_copy(device_->records).run_command({sign_out})), ok);
+  network.filter = nullptr;
+  EXPECT_EQ(get_outcome(device_->run_command({get_profile})), ErrorCode::not_signed_in);
+  network.run_for(reply_deadline);
+  EXPECT_EQ(get_last_refusal(*device_), ErrorCode::not_signed_in);
+  EXPECT_EQ(device_->count_events(EventKind::superseded), 0);
 }
 
 TEST_F(SessionEndCauseTest, ResumeOfAnotherDevicesLoginIsATakeover) {
