@@ -134,8 +134,9 @@ class InteractiveConsole {
   }
 
   void print_reply(std::future<std::string> reply) {
-    pipeline_.print_all_replies();
     pipeline_.wait_until_ready(reply);
+    can_overtake_ = true;
+    pipeline_.print_all_replies();
     print_line(reply.get());
   }
 

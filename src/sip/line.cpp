@@ -54,8 +54,9 @@ void Line::handle_register(Message request) {
       addition = registration;
     }
   }
-  // The same Contact from a new port is the same phone, whose NAT has lost its mapping.
-  if (addition && registration_ && addition->contact == registration_->contact && has_call()) {
+  // Only the same phone repeats or replaces its Contact. Its NAT may have lost its mapping.
+  if (addition && registration_ && (is_removed || addition->contact == registration_->contact) &&
+      has_call()) {
     bridges_.back()->update_route(registration_->source, addition->source);
   }
   if (addition || is_removed) {

@@ -3,6 +3,7 @@
 #include <sched.h>
 
 #include "crypto/secure_random.hpp"
+#include "crypto/user_name.hpp"
 #include "runtime/sockets.hpp"
 
 namespace cedarline::sip {
@@ -194,7 +195,12 @@ std::shared_ptr<MediaStream> MediaPool::open_stream(const UserAgentConfig& user_
     return nullptr;
   }
   runtime::EventLoop& loop = workers_[stream_count_++ % workers_.size()].loop;
-  const RtpPortPool::Lease lease = ports_.get_lease(runtime::get_socket_address(socket).port);
+  const auto phone_id = user_agent.trunk_address
+                            ? 0U
+                            : static_cast<std::uint32_t>(to_underlying(
+                                  crypto::derive_user_id(user_agent.lines.front().account.user)));
+  const RtpPortPool::Lease lease =
+      ports_.get_lease(runtime::get_socket_address(socket).port, phone_id);
   // Its timer belongs to `loop`, so it starts and is deleted there.
   std::shared_ptr<MediaStream> stream(
       new MediaStream(loop, std::move(socket), lease, is_call_source,

@@ -72,13 +72,12 @@ void RtpPortPool::store_record(std::uint16_t port, const CallRecord& record) {
   post_write(record, get_record_offset(port, sizeof(record)));
 }
 
-RtpPortPool::Lease RtpPortPool::get_lease(std::uint16_t port) const {
+RtpPortPool::Lease RtpPortPool::get_lease(std::uint16_t port, std::uint32_t phone_id) const {
   const CallRecord& record = ports_.at(port).record;
-  Lease lease{port, record.serial};
-  if (record.source_port != 0) {
-    lease.earlier_source = {{record.source_ip, static_cast<std::uint16_t>(record.source_port)},
-                            record.source_id,
-                            static_cast<std::uint16_t>(record.sequence)};
+  Lease lease{.port = port, .serial = record.serial, .phone_id = phone_id};
+  if (record.source_port != 0 && (phone_id == 0 || phone_id != record.phone_id)) {
+    lease.earlier_source = {
+        {record.source_ip, record.source_port}, record.source_id, record.sequence};
   }
   return lease;
 }
@@ -86,7 +85,7 @@ RtpPortPool::Lease RtpPortPool::get_lease(std::uint16_t port) const {
 void RtpPortPool::store_source(const Lease& lease, const RtpSource& source) {
   if (get_serial(lease.port) == lease.serial) {
     store_record(lease.port, {lease.serial, source.address.ip, source.source_id,
-                              source.address.port, source.sequence});
+                              source.address.port, source.sequence, lease.phone_id});
   }
 }
 

@@ -1,12 +1,13 @@
 """Cancellation, mute, hold and call reports, in JSON and in the console."""
 
 import itertools
+import subprocess
 from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 
-from driver import (Message, Network, Peer, connect_call, make_password, wait_for_audio,
+from driver import (CEDARLINE, Message, Network, Peer, connect_call, make_password, wait_for_audio,
                     wait_until)
 from test_interactive import Terminal
 from test_voice import FRAMES_PER_TONE, detect_tones, write_tones
@@ -141,3 +142,21 @@ def test_console_controls_a_call_while_earlier_commands_wait(network: Network) -
     # The replies keep their order.
     for text in ("unavailable", "OK", "signed in as ann", "OK"):
         terminal.wait_for_text(text)
+
+
+def test_script_controls_a_call_while_a_list_change_waits(network: Network) -> None:
+    bob = network.start_user("bob")
+    bob.run_command("create_account", user="ann", password=make_password("ann"))
+    output_file = network.directory / "output"
+    script = network.enter_context(subprocess.Popen(
+        [CEDARLINE, "peer", "--network", network.network_file, "--state-dir",
+         network.directory / "ann"], stdin=subprocess.PIPE, bufsize=0,
+        stdout=network.enter_context(output_file.open("wb"))))
+    network.callback(script.kill)
+    assert script.stdin
+    script.stdin.write(f"sign_in ann\n{make_password('ann')}\ncall bob\n".encode())
+    bob.run_command("answer", call_id=bob.wait_for_event("ringing")["call_id"])
+    network.signal_node(network.replicas[0])
+    script.stdin.write(b"add_contact bob\nset_mute on\nhang_up\n")
+    bob.wait_for_event("call_ended", reason="remote_hung_up")
+    assert "Error" not in output_file.read_text()

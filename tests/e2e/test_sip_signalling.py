@@ -80,18 +80,20 @@ def test_phone_is_reached_after_a_change_of_its_contact_or_port(network: Network
     contact = f"<sip:new@{phone.host}>"
     assert contact in phone.register(
         Contact=f"<sip:ann@{phone.host}>;expires=0, {contact};expires=60").headers["Contact"]
-    for method in ("REGISTER", "OPTIONS"):
+    for method, contacts in (("REGISTER", contact), ("OPTIONS", ""),
+                             ("REGISTER", f"<sip:last@{phone.host}>, {contact};expires=0")):
         call_id = bob.run_command("call", user="ann")["call_id"]
         phone.accept_request("INVITE", phone.format_sdp())
         bob.wait_for_event("call_connected", call_id=call_id)
         phone.socket = network.enter_context(socket.socket(type=socket.SOCK_DGRAM))
         phone.socket.bind((phone.ip, 0))
         phone.socket.settimeout(DEFAULT_TIMEOUT)
-        response = (phone.register(Contact=contact) if method == "REGISTER"
+        response = (phone.register(Contact=contacts) if method == "REGISTER"
                     else phone.run_request(method))
         assert response.status == 200
         bob.run_command("hang_up", call_id=call_id)
         phone.accept_request("BYE")
+        assert phone.register(Contact=contact).status == 200
 
 
 @pytest.mark.parametrize(("name", "system_calls"),

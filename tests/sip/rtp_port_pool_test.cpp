@@ -133,6 +133,15 @@ TEST_F(RtpPortPoolTest, PortOfAnUnconfirmedEndIsTakenOnlyIfNoOtherIsReady) {
   EXPECT_EQ(take_port(silence), second_port);
 }
 
+TEST_F(RtpPortPoolTest, EarlierSourceIsExcludedOnlyForOtherPhones) {
+  restart_at_first_port();
+  const std::uint16_t port = take_port(silence);
+  pool->store_source(pool->get_lease(port, 1), {{phone_ip, 50}, 7, 100});
+  pool.emplace(config, start_time);
+  EXPECT_FALSE(pool->get_lease(port, 1).earlier_source);
+  EXPECT_TRUE(pool->get_lease(port, 2).earlier_source);
+}
+
 TEST_F(RtpPortPoolTest, PortThatVersion03HasFlaggedIsInQuarantine) {
   std::string content(2 + 20'001, 0);
   content[0] = 20'004 % 256;
