@@ -208,7 +208,7 @@ Result<> CommandQueue::check_start(TimePoint now, const WaitingCommand& entry) c
   if (const auto next = state_->waiting.begin();
       kind == sign_in && now >= entry.arrival_time + command_timeout &&
       next != state_->waiting.end() && next->command.kind == sign_in && !next->refusal) {
-    return make_directory_error(ErrorCode::cancelled, default_retry_after);
+    return make_wait_timeout_error("earlier commands");
   }
   // A late sign_in retries by itself, and a late list_contacts is answered from the user's cache.
   if (now < entry.arrival_time + command_timeout || is_session_change(kind) ||
