@@ -12,6 +12,8 @@ constexpr Duration ring_notice_margin = 60ms;
 /// pause of both machines. The caller must be heard within 1 s.
 constexpr Duration fresh_permit_timeout = 700ms;
 
+/// A ring outlasts a forward step of the wall clock by at most this, unless it is renewed.
+constexpr Duration step_renewal_timeout = 400ms;
 /// By then the caller's audio has normally confirmed the answer, which so needs no report.
 constexpr Duration answer_report_delay = 1s;
 
@@ -119,6 +121,10 @@ void IncomingCall::answer_call(TimePoint now, CommandId id) {
     return;
   }
   answer_command_ = id;
+  if (now >= get_ring_expiry()) {
+    end_ring(now, call::EndState::PERMIT_EXPIRED);
+    return;
+  }
   answer_time_ = now;
   connection->announce_answer(permits_.get_answer_deadline());
   permits_.require_fresh_permit(now, !connection->expects_acceptance(now));
@@ -185,7 +191,7 @@ void IncomingCall::update_stage(Schedule& schedule) {
   } else if (get_stage() == Stage::setup) {
     update_setup(schedule);
   }
-  if (schedule.is_due(get_ring_expiry())) {
+  if (has_ring_expired(schedule)) {
     end_ring(now, call::EndState::PERMIT_EXPIRED);
   }
   if (get_stage() == Stage::ringing) {
@@ -205,6 +211,23 @@ void IncomingCall::update_stage(Schedule& schedule) {
       (is_new_ || connection->is_confirmed() || !permits_.has_requested())) {
     permits_.renew_permit(schedule, connection->get_dial_age(now));
   }
+}
+
+// A step of the wall clock is a pause of the machine, or only a correction. A new permit tells them
+// apart, so the ring waits for one request. It cannot be answered meanwhile.
+bool IncomingCall::has_ring_expired(Schedule& schedule) {
+  if (!schedule.is_due(get_ring_expiry())) {
+    renewal_deadline_.reset();
+    return false;
+  }
+  if (answer_command_ || schedule.is_due(permits_.get_boot_clock_expiry())) {
+    return true;
+  }
+  if (!renewal_deadline_) {
+    renewal_deadline_ = schedule.now + step_renewal_timeout;
+    permits_.require_fresh_permit(schedule.now, true);
+  }
+  return schedule.is_due(*renewal_deadline_);
 }
 
 // The end of the call would be too late for a process that is killed before it.

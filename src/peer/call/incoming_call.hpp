@@ -60,6 +60,7 @@ class IncomingCall final : public Call {
   bool has_open_answer() const override { return answer_command_.has_value(); }
   bool is_answer_confirmed(Schedule& schedule) const;
   void report_unconfirmed_answer(Schedule& schedule);
+  bool has_ring_expired(Schedule& schedule);
   void update_setup(Schedule& schedule);
   bool is_of_current_session() const;
   bool is_fresh(TimePoint now) const;
@@ -85,6 +86,8 @@ class IncomingCall final : public Call {
   /// Waits for its confirmation.
   std::optional<CommandId> answer_command_;
   TimePoint answer_time_;
+  /// Set while a step of the wall clock has voided the permit.
+  std::optional<TimePoint> renewal_deadline_;
   TimePoint permit_time_ = no_deadline;
   /// The log time in an invite that was dated for this session.
   std::optional<Duration> invite_log_time_;

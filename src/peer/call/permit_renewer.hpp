@@ -33,6 +33,8 @@ class PermitRenewer {
   bool has_permit() const { return granted_number_ > 0; }
   /// Returns when the last permit expires, or `never` before the first.
   TimePoint get_expiry() const { return std::max(get_expiry(directory_), get_expiry(witnesses_)); }
+  /// The same if the wall clock's steps are no pauses of the machine.
+  TimePoint get_boot_clock_expiry() const { return std::max(directory_.expiry, witnesses_.expiry); }
   /// Returns until when the permit lasts for the retry of a renewal.
   TimePoint get_ring_start_limit() const;
   /// Returns a time on the DialClock before which the permit does not expire.

@@ -399,6 +399,19 @@ TEST_F(MissedCallTest, QueuedReportIsDatedByTheWallClockAfterAReboot) {
   }
 }
 
+TEST_F(MissedCallTest, RingOutlastsAStepOfTheWallClockOnlyWithANewPermit) {
+  ring_ann();
+  ann->wall_clock_offset += 1h;
+  network.run_for(10s);
+  EXPECT_EQ(ann->count_events(EventKind::call_ended), 0);
+  cut_off_peer(*ann);
+  ann->wall_clock_offset += 1h;
+  // Any input of the call makes it read the clocks.
+  ann->run_command({.kind = set_mute});
+  network.run_for(401ms);
+  EXPECT_EQ(get_last_event(ann, EventKind::call_ended).reason, CallEndReason::permit_expired);
+}
+
 TEST_F(MissedCallTest, RingEndsWhenTheWallClockShowsAPauseOfTheMachine) {
   const CallId call_id = ring_ann();
   ann->wall_clock_offset += 20s;
