@@ -10,8 +10,10 @@ constexpr std::size_t adoptions_per_call_max = 16;
 
 }  // namespace
 
-std::optional<proto::RosterCommand> find_handover_command(TimePoint now, const RosterTable& table,
+std::optional<proto::RosterCommand> find_handover_command(TimePoint now,
+                                                          const ReplicatedState& state,
                                                           const RosterMonitor& monitor) {
+  const RosterTable& table = state.get_rosters();
   proto::RosterCommand command;
   // Until the proven roster knows of a successor, a further history could prove it again.
   if (table.is_settled(get_range(monitor.get_roster()))) {
@@ -34,9 +36,16 @@ std::optional<proto::RosterCommand> find_handover_command(TimePoint now, const R
     return table.list_predecessors(monitor.get_roster()).empty() ? std::optional(command)
                                                                  : std::nullopt;
   }
+  const auto has_stopped = [](const MemberState& member) {
+    return member.has_retired || member.is_erased;
+  };
+  // No earlier history has renewed a lease since this one's wait began.
+  const bool are_short_leases_over = state.get_lease_timers().get_history_wait(now) <=
+                                     witness::lease_wait - witness::short_lease_wait;
+  const bool has_ended = monitor.count_members(has_stopped) >= witness::fence_quorum ||
+                         (are_short_leases_over && monitor.has_late_quorum(has_stopped));
   // It stays while the proof may yet come from other members.
-  if (retired_count >= witness::fence_quorum &&
-      retired_count - attesting_count > witness::faulty_members_max) {
+  if (has_ended && retired_count - attesting_count > witness::faulty_members_max) {
     command.set_end_roster(true);
     return command;
   }

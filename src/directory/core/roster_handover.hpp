@@ -7,7 +7,8 @@ namespace cedarline::directory {
 
 /// Returns the command that the members' acknowledgements of the retirement allow, if any. The
 /// roster of `monitor` is of an earlier history.
-std::optional<proto::RosterCommand> find_handover_command(TimePoint now, const RosterTable& table,
+std::optional<proto::RosterCommand> find_handover_command(TimePoint now,
+                                                          const ReplicatedState& state,
                                                           const RosterMonitor& monitor);
 
 /// Returns the live rosters, for a replica to keep outside its store, or nothing while they are not

@@ -88,7 +88,8 @@ RosterMonitor::RosterMonitor(TimePoint now, const RosterTable& table,
 void RosterMonitor::update_roster(TimePoint now, const RosterTable& table) {
   const proto::LiveRoster& roster = table.get_rosters().at(roster_.position());
   roster_.set_renewal_count(roster.renewal_count());
-  roster_.set_short_lease_members(roster.short_lease_members());
+  roster_.set_short_lease_members(table.is_current(roster) ? roster.short_lease_members()
+                                                           : roster.upgraded_members());
   roster_.set_is_retiring(roster.is_retiring());
   roster_.set_is_succession_known(roster.is_succession_known());
   for (std::size_t index = 0; index < members_.size(); ++index) {
@@ -416,11 +417,13 @@ bool RosterMonitor::needs_renewal(TimePoint now, std::uint32_t rank) {
 }
 
 proto::LeaseRenewal RosterMonitor::prepare_renewal(TimePoint now) {
+  MemberSet upgraded_members;
   MemberSet short_lease_members(roster_.renewal_count() == 0 ? UINT32_MAX
                                                              : roster_.short_lease_members());
   for (std::size_t index = 0; index < members_.size(); ++index) {
     MemberState& member = members_[index];
     member.proposed_lease_nonce = is_signing(member) ? member.lease_nonce : 0;
+    upgraded_members[index] = member.has_short_leases;
     if (member.proposed_lease_nonce != 0) {
       short_lease_members[index] = member.has_short_leases;
     }
@@ -431,6 +434,7 @@ proto::LeaseRenewal RosterMonitor::prepare_renewal(TimePoint now) {
   renewal.set_renewal_count(roster_.renewal_count());
   renewal.set_proposal_id(renewal_proposal_id_);
   renewal.set_short_lease_members(short_lease_members.to_ulong());
+  renewal.set_upgraded_members(upgraded_members.to_ulong());
   return renewal;
 }
 

@@ -429,7 +429,7 @@ void RosterService::maintain_rosters(TimePoint now) {
   for (auto& [position, monitor] : monitors_) {
     if (auto command = table_.is_current(monitor.get_roster())
                            ? find_roster_command(now, monitor)
-                           : find_handover_command(now, table_, monitor)) {
+                           : find_handover_command(now, state_, monitor)) {
       command->set_position(position);
       propose_command(now, *std::move(command));
     }

@@ -295,6 +295,7 @@ void RosterTable::renew_lease(proto::LiveRoster& roster, const proto::LeaseRenew
   }
   roster.set_renewal_count(roster.renewal_count() + 1);
   roster.set_short_lease_members(renewal.short_lease_members());
+  roster.set_upgraded_members(roster.upgraded_members() | renewal.upgraded_members());
   store_record(roster.position(), roster);
   events_.renewals.push_back({roster.position(), renewal.proposal_id()});
 }

@@ -35,6 +35,15 @@ class RosterHandoverTest : public testing::Test, public RosterWorld {
     }
   }
 
+  /// Returns once a successor has leases, while its predecessor lacks a quorum to retire.
+  void lose_twelve_members() {
+    add_witnesses(witness::roster_size);
+    network.run_for(10s);
+    stop_members(12);
+    network.run_for(1min);
+    ASSERT_EQ(load_table().get_rosters().size(), 2U);
+  }
+
   void keep_records() {
     for (DirectoryCluster::Replica& replica : cluster.replicas) {
       replica.roster_record = replica.directory->take_roster_record();
@@ -221,6 +230,28 @@ TEST_F(RosterHandoverTest, SessionWithoutACertificateResumesDuringTheWaitButItsC
   EXPECT_TRUE(try_resume_without_certificate());
   network.run_for(1s);
   EXPECT_FALSE(try_resume_without_certificate());
+}
+
+TEST_F(RosterHandoverTest, PredecessorWithoutAQuorumEndsAfterTheShortLeases) {
+  add_roster();
+  const auto backup = cluster.create_backup();
+  lose_twelve_members();
+  keep_records();
+  cluster.restore_backup(backup);
+  EXPECT_FALSE(try_sign_in("ann", witness::short_lease_lifetime + witness::permit_lifetime));
+  EXPECT_TRUE(try_sign_in("ann", 1min));
+}
+
+// The lost log may have granted that member a lease of version 0.3.
+TEST_F(RosterHandoverTest, PredecessorsMemberThatHasNeverAnsweredMustRetire) {
+  add_witnesses(witness::roster_size);
+  network.filter = [this](const Packet& packet) {
+    return packet.destination.address != witnesses.front().host.address;
+  };
+  ASSERT_TRUE(wait_for_coverage());
+  lose_twelve_members();
+  cluster.restore_backup(cluster.create_backup());
+  EXPECT_FALSE(try_sign_in("ann", 15min));
 }
 
 TEST_F(RosterHandoverTest, OperatorOfOneReplicaEndsTheWait) {
