@@ -8,15 +8,21 @@
 
 namespace cedarline::directory {
 
-/// The users who have changed their password, and still have the certificate from before. The set
-/// is replicated. The deadlines are this replica's own, in service time, and begin again at its
-/// start.
+/// The users who have changed their password, and have not replaced the certificate from before.
+/// The set is replicated. The deadlines are this replica's own, in service time, and begin again at
+/// its start.
 class ReplacementTable {
  public:
   explicit ReplacementTable(KeyValueStore& store);
 
-  bool has_user(UserId user) const { return deadlines_.contains(user); }
+  bool has_user(UserId user) const {
+    return deadlines_.contains(user) || expired_sessions_.contains(user);
+  }
+  /// Does nothing if the user's certificate has expired.
   void add_user(Duration service_time, UserId user);
+  /// The session's secret is in no state directory, so the directory still serves that session.
+  void record_expiry(UserId user, std::uint64_t session_id);
+  bool is_expired_session(UserId user, std::uint64_t session_id) const;
   /// These two do nothing for a user that is not in the table.
   void extend_deadline(Duration service_time, UserId user);
   void erase_user(UserId user);
@@ -28,6 +34,7 @@ class ReplacementTable {
  private:
   KeyValueStore& store_;
   std::map<UserId, Duration> deadlines_;
+  std::map<UserId, std::uint64_t> expired_sessions_;
 };
 
 }  // namespace cedarline::directory

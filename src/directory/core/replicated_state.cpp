@@ -287,15 +287,14 @@ void ReplicatedState::collect_expiries() {
 // As after a sign-out, nobody sees a newer session. So the call of a device that has only lost its
 // path to the directory goes on.
 void ReplicatedState::expire_certificate(UserId user, std::uint32_t login_epoch) {
-  if (!replacements_.has_user(user) || sessions_.find_row(user)->epoch != login_epoch) {
+  if (!replacements_.has_user(user) || sessions_.find_row(user)->epoch != login_epoch ||
+      sessions_.find_row(user)->session_id == 0) {
     return;
   }
-  replacements_.erase_user(user);
-  if (SessionRow row = *sessions_.find_row(user); row.session_id != 0) {
-    raise_login_epoch(row);
-    row.session_id = 0;
-    sessions_.put_row(row);
-  }
+  SessionRow row = *sessions_.find_row(user);
+  raise_login_epoch(row);
+  replacements_.record_expiry(user, std::exchange(row.session_id, 0));
+  sessions_.put_row(row);
 }
 
 void ReplicatedState::advance_epoch(SessionRow& row, const SignInCommand& command) {
@@ -404,7 +403,7 @@ void ReplicatedState::apply_command(TimePoint now, const proto::Command& command
 void ReplicatedState::apply_session_command(TimePoint now, UserId user,
                                             const proto::Command& command) {
   const SessionRow* stored = sessions_.find_row(user);
-  if (stored == nullptr || (stored->session_id != command.session_id() &&
+  if (stored == nullptr || (!is_current_session(*stored, command.session_id()) &&
                             !stored->awaits_resume(command.owner_id(), Epoch{command.epoch()}))) {
     return;
   }
@@ -436,7 +435,8 @@ void ReplicatedState::apply_session_command(TimePoint now, UserId user,
       if (command.sequence() > row.write_sequence) {
         row.write_sequence = command.sequence();
         sessions_.put_row(row);
-        lifecycle_.apply_deletion(user, row.session_id, command.delete_account());
+        lifecycle_.apply_deletion(user, row.session_id != 0 ? row.session_id : command.session_id(),
+                                  command.delete_account());
       }
       return;
     case proto::Command::kReportMissedCalls:
@@ -460,6 +460,7 @@ void ReplicatedState::apply_session_command(TimePoint now, UserId user,
       break;
     case proto::Command::kSignOut:
       apply_chosen_presence(row, command);
+      replacements_.erase_user(user);
       command.epoch() != 0 ? revoke_session(row) : end_session(row);
       break;
     case proto::Command::kUpdateHint:
@@ -513,6 +514,7 @@ void ReplicatedState::end_lost_session(UserId user) {
   if (const SessionRow* stored = sessions_.find_row(user)) {
     SessionRow row = *stored;
     end_session(row);
+    replacements_.erase_user(user);
     row.chosen_presence = 0;
     // Voids the challenges of the lost account.
     ++row.generation;
@@ -524,6 +526,7 @@ std::uint32_t ReplicatedState::revoke_login(UserId user, const Account& account)
   const SessionRow* stored = sessions_.find_row(user);
   const SessionRow replaced = stored != nullptr ? *stored : SessionRow{.user = user};
   SessionRow row = replaced;
+  replacements_.erase_user(user);
   // No login can follow the one that has ended, so further revocations need no epoch.
   const bool needs_epochs =
       rules_ < LogRules::version_0_4 || row.session_id != 0 || !has_exhausted_epochs(row);

@@ -56,6 +56,12 @@ class ReplicatedState {
   const AccountStore& get_accounts() const { return accounts_; }
   const SessionTable& get_sessions() const { return sessions_; }
   const ReplacementTable& get_replacements() const { return replacements_; }
+  /// Returns whether that session's requests are served, as they are after its certificate's
+  /// expiry.
+  bool is_current_session(const SessionRow& row, std::uint64_t session_id) const {
+    return row.session_id == session_id ||
+           (row.session_id == 0 && replacements_.is_expired_session(row.user, session_id));
+  }
   const InboxStore& get_inboxes() const { return inboxes_; }
   const PermitTable& get_permits() const { return permits_; }
   const SupernodePool& get_pool() const { return pool_; }

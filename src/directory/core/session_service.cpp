@@ -99,7 +99,7 @@ bool SessionService::is_session_accepted(const PendingSessionRequest& pending) c
   const auto lock = context_.state.lock_for_reading();
   const SessionRow* row = context_.state.get_sessions().find_row(pending.session.user);
   return row != nullptr &&
-         (row->session_id == pending.session.id ||
+         (context_.state.is_current_session(*row, pending.session.id) ||
           row->awaits_resume(pending.restored_owner_id, Epoch{pending.request.epoch()}));
 }
 
@@ -132,7 +132,7 @@ bool SessionService::try_answer_report_early(TimePoint now, const PendingSession
   const auto lock = context_.state.lock_for_reading();
   const SessionRow* row = context_.state.get_sessions().find_row(pending.session.user);
   if (row == nullptr || context_.state.get_suspension().is_suspended ||
-      (row->session_id != pending.session.id &&
+      (!context_.state.is_current_session(*row, pending.session.id) &&
        !row->awaits_resume(pending.restored_owner_id, Epoch{pending.request.epoch()}))) {
     return false;
   }
@@ -180,7 +180,8 @@ const KeyedRateLimiter* SessionService::apply_rate_limits(TimePoint now,
 bool SessionService::try_admit_write(TimePoint now, PendingSessionRequest& pending) {
   const auto lock = context_.state.lock_for_reading();
   const SessionRow* row = context_.state.get_sessions().find_row(pending.session.user);
-  pending.is_write_withheld = row == nullptr || row->session_id != pending.session.id;
+  pending.is_write_withheld =
+      row == nullptr || !context_.state.is_current_session(*row, pending.session.id);
   if (pending.is_write_withheld || pending.request.sequence() < row->write_sequence) {
     return true;
   }
@@ -199,7 +200,8 @@ bool SessionService::try_admit_write(TimePoint now, PendingSessionRequest& pendi
 bool SessionService::try_admit_presence(TimePoint now, PendingSessionRequest& pending) {
   const auto lock = context_.state.lock_for_reading();
   const SessionRow* row = context_.state.get_sessions().find_row(pending.session.user);
-  pending.is_write_withheld = row == nullptr || row->session_id != pending.session.id;
+  pending.is_write_withheld =
+      row == nullptr || !context_.state.is_current_session(*row, pending.session.id);
   return pending.is_write_withheld ||
          try_charge_write(now, pending, ~to_underlying(pending.session.user));
 }
@@ -432,14 +434,14 @@ void SessionService::answer_request(TimePoint now, const PendingSessionRequest& 
   } else if (row == nullptr || row->get_epoch() < Epoch{request.epoch()}) {
     // The state was restored from a backup that is older than the session.
     context_.sender.send_failure(pending.requester, {ErrorCode::not_signed_in});
-  } else if (row->session_id == 0 &&
+  } else if (row->owner_id == 0 && row->session_id == 0 &&
              get_login_epoch(row->get_epoch()) == get_login_epoch(Epoch{request.epoch()})) {
-    // The certificate has expired, or a copy of the device has signed out. No login has followed.
+    // A copy of the device has signed out, and no login has followed.
     context_.sender.send_failure(
         pending.requester,
         {.code = ErrorCode::not_signed_in,
          .is_outcome_unknown = is_write(request) && !is_write_unapplied(*row, request)});
-  } else if (row->session_id != pending.session.id) {
+  } else if (!context_.state.is_current_session(*row, pending.session.id)) {
     context_.sender.send_failure(
         pending.requester,
         {.code = ErrorCode::superseded,

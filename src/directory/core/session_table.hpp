@@ -57,7 +57,7 @@ struct alignas(64) SessionRow {
     return make_epoch(session_id == 0 && epoch > 0 ? epoch - 1 : epoch, resume_counter);
   }
 
-  /// The owner of an expired certificate can still resume, and its call may be running.
+  /// The owner of an expired certificate can still resume, and its session may be running.
   bool may_have_process() const { return session_id != 0 || owner_id != 0; }
 
   /// Returns whether a process with `session_epoch` is the current one, or may resume after it.

@@ -264,8 +264,16 @@ void DeviceStore::erase_revocation(TimePoint now, std::uint64_t device_id,
 void DeviceStore::commit_provisional_record(TimePoint now, const std::string& user_name,
                                             TimePoint deadline, const CommitCallback& callback) {
   enrollment_ = std::make_unique<DeviceRecord>(DeviceRecord{.user_name = user_name});
-  context_.state_store.commit_record(now, overlay::StateKey::session, encode_record(), deadline,
-                                     callback);
+  context_.state_store.commit_record(
+      now, overlay::StateKey::session, encode_record(), deadline,
+      [=, this, number = ++enrollment_count_](TimePoint now, const Result<>& result) {
+        // A write that is only late may end before the retry. One that has failed must not return
+        // with a later write.
+        if (!result && now < deadline && number == enrollment_count_) {
+          abandon_enrollment(now);
+        }
+        callback(now, result);
+      });
 }
 
 void DeviceStore::commit_enrollment(TimePoint now, const DeviceRecord& record, TimePoint deadline,

@@ -155,6 +155,7 @@ class DeviceStore {
   /// NetworkConfig::password_salt, which no key rotation changes; 0 if it is not known.
   std::uint64_t network_id_ = 0;
   TimePoint repeat_time_ = no_deadline;
+  std::uint32_t enrollment_count_ = 0;
   Erasure erasure_ = Erasure::none;
   Protocol stored_protocol_;
   ReplicaChoice replica_choice_;

@@ -196,12 +196,6 @@ Result<proto::Response> Session::interpret_answer(TimePoint now, const link::Ses
     } else if (is_session_active && answer.failure->code == ErrorCode::superseded) {
       handle_superseded(now, answer.failure->login_tag);
     } else if (is_session_active && answer.failure->code == ErrorCode::not_signed_in) {
-      // The certificate has expired. Its replacement still waits for the end of the call.
-      if (active_->may_need_replacement && call_party_) {
-        require_replacement();
-        return make_directory_error(answer.failure->is_outcome_unknown ? ErrorCode::outcome_unknown
-                                                                       : ErrorCode::unavailable);
-      }
       resume_lost_session(now);
     } else if (answer.failure->code == ErrorCode::superseded &&
                !answer.failure->is_outcome_unknown && (active_ || sign_in_.is_resuming())) {

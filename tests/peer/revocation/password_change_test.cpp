@@ -103,6 +103,33 @@ TEST_F(PasswordChangeTest, ExpiryEndsNoCallOfADeviceThatIsCutOffFromTheDirectory
   expect_call_to_last_and_replacement_to_follow();
 }
 
+TEST_F(PasswordChangeTest, SessionOfAnExpiredCertificateKeepsItsAccountCommands) {
+  change_password_during_call();
+  cut_ann_off_from_directory();
+  network.run_for(replacement_timeout + 2s);
+  ASSERT_EQ(get_stored_login_epoch(), 2);
+  network.filter = nullptr;
+  cluster.restart_replicas();
+  network.run_for(reply_deadline);
+  EXPECT_EQ(get_outcome(ann_->run_command({block_user, "dora"})), ok);
+  EXPECT_EQ(get_outcome(ann_->run_command(make_password_change("new", "third"))), ok);
+  network.run_for(1min);
+  EXPECT_EQ(get_outcome(ann_->run_command({.kind = set_presence, .presence = Presence::away})), ok);
+  EXPECT_EQ(get_outcome(ann_->run_command(make_update("Ann"))), ok);
+  expect_call_to_last_and_replacement_to_follow();
+}
+
+TEST_F(PasswordChangeTest, OperatorsSignOutEndsTheSessionOfAnExpiredCertificate) {
+  change_password_during_call();
+  cut_ann_off_from_directory();
+  network.run_for(replacement_timeout + 2s);
+  cut_off_peer(*ann_);
+  ASSERT_TRUE(admin.run_operation(&Operation::mutable_sign_out, "ann"));
+  network.filter = nullptr;
+  EXPECT_NE(get_outcome(ann_->run_command(make_update("Ann"))), ok);
+  EXPECT_EQ(get_account("ann").display_name, "");
+}
+
 TEST_F(PasswordChangeTest, TakeoverEndsTheCallOfAnExpiredCertificate) {
   change_password_during_call();
   cut_ann_off_from_directory();

@@ -77,6 +77,18 @@ TEST_F(SessionEndCauseTest, RetriedSignInDoesNotUndoALaterSignOutByTheOperator) 
   EXPECT_EQ(get_outcome(other_device.run_command(make_sign_in("ann"))), ok);
 }
 
+TEST_F(SessionEndCauseTest, SignInFromJustAfterALongSuspensionBeganSucceedsAtItsEnd) {
+  network.run_for(1min);
+  ASSERT_TRUE(admin.run_operation(&Operation::mutable_suspend_account, "ann"));
+  WholePeer& other_device = add_peer();
+  cut_off_peer(other_device);
+  other_device.submit_command(make_sign_in("ann"));
+  network.run_for(5min);
+  ASSERT_TRUE(admin.run_operation(&Operation::mutable_reinstate_account, "ann"));
+  network.filter = nullptr;
+  EXPECT_TRUE(wait_until_signed_in(other_device, 1min));
+}
+
 TEST_F(SessionEndCauseTest, SignInThatDirectlyFollowsAnOperatorsSignOutSucceeds) {
   ASSERT_TRUE(admin.run_operation(&Operation::mutable_sign_out, "ann"));
   EXPECT_EQ(get_outcome(add_peer().run_command(make_sign_in("ann"))), ok);

@@ -123,6 +123,21 @@ TEST_F(SignOutTest, UserSwitchThatIsKilledAfterItsFirstWriteRevokesThePreviousUs
   expect_revocation(reply_deadline);
 }
 
+TEST_F(SignOutTest, UserSwitchThatAFullDiskHasRefusedIsInNoLaterWrite) {
+  device_.disk_fault = DiskFault::full;
+  ASSERT_EQ(get_outcome(device_.run_command(make_sign_in("bob"))), ErrorCode::storage_failure);
+  // The survey of the replicas writes the record, and no retry of the sign-in gets through.
+  network.filter = [](const Packet& packet) {
+    return !directory::has_type(packet.datagram, directory::DatagramType::password_request);
+  };
+  device_.disk_fault = DiskFault::none;
+  network.run_for(30s);
+  network.filter = nullptr;
+  restart_peer(device_);
+  EXPECT_TRUE(wait_until_signed_in(device_));
+  EXPECT_EQ(device_.get_status().user, "ann");
+}
+
 TEST_F(SignOutTest, RefusedUserSwitchRevokesNothing) {
   device_.write_duration = 6s;
   ASSERT_EQ(get_outcome(device_.run_command(make_sign_in("bob"))), ErrorCode::storage_failure);
