@@ -11,8 +11,8 @@ The revocation also had no date, so a `sign_in` that had been given before it, a
 
 ## Fix
 
-The three commands carry a `LoginRevocation`, which stores a login of no installation. For a sign-out and a suspension it has the proposer's log time, which refuses earlier `sign_in` commands.
-A reset has no date, because its `sign_in` may be given together with it. Log entries without the field are applied as before.
+The three commands carry a `LoginRevocation`, which stores a login of no installation. For a sign-out it has the proposer's log time, which refuses earlier `sign_in` commands.
+A suspension [has no date](reinstated-gateway-account-stays-out.md). Nor has a reset, because its `sign_in` may be given together with it. Log entries without the field are applied as before.
 
 **Cost.** One field of the log. A revocation that version 0.3 has applied still gives `not_signed_in`. While the log clock is not exact, a revocation has no date.
 
@@ -23,4 +23,4 @@ Omitting the id from every refusal of a signed-out row needs no change of the lo
 ## Tests
 
 `SessionEndCauseTest`: the three `StoppedDeviceReports` tests and `RetriedSignInDoesNotUndoALaterSignOutByTheOperator` failed before.
-One test had let a `sign_in` from before a sign-out succeed, and one had expected its voided token to refuse it. Both now expect the refusal.
+One test had let a `sign_in` from before a sign-out succeed, and one had expected its voided token to refuse it. Both now expect the refusal, which a model that did not write the change has reviewed.

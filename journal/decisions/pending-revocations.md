@@ -12,9 +12,10 @@
 | The session's secret | There may be no session. A copy's resume replaces it |
 | The device secret, or the device key | Whoever reads the state directory after the sign-out could resume before the revocation arrives. The secret also ends with a key rotation |
 | The resume token | Allows no resume, and outlasts rotations. But it was derived from a public key that a renewal shows on the path, and the nonce 0 |
-| The token's inputs, with a secret nonce | Chosen. A login of version 0.3 has the nonce 0, and adds a hash of its device secret |
+| The token's inputs, with a secret nonce | Chosen. A login of version 0.3 has the nonce 0, and keeps its device key until the confirmation |
 
-So a login of version 0.3 cannot be revoked by a device that misses a whole key rotation between the sign-out and its next contact with the directory.
+For that login, the first version stored a hash of the device secret, [which a rotation voided](../bugs/rotation-voids-sign-out-of-0.3-login.md).
+A directory of version 0.3 confirms nothing. Accepting the reply to the session's own sign-out would serve only that order of upgrades, and that reply proves nothing after a copy's resume.
 
 | Other choice | Reason |
 |---|---|
