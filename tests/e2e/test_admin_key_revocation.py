@@ -1,14 +1,15 @@
 """SIGHUP revokes an admin key that replica.toml no longer lists, whatever else it rejects."""
 
 import re
+import tomllib
 from collections.abc import Callable
 from pathlib import Path
 
 import pytest
 
 from administration import Admin
-from cluster import Cluster, Replica, start_replicas
-from driver import run_successfully, wait_until
+from cluster import CLIENT_PORT, Cluster, Replica, start_replicas
+from driver import Argument, run_cedarline, run_successfully, wait_until
 from test_key_files import KEY_FILE, is_reload_accepted, rotate_keys
 
 
@@ -71,3 +72,20 @@ def test_rolled_back_machine_neither_reinstates_a_key_nor_blocks_a_new_one(tmp_p
         start_replicas(cluster.replicas)
         assert is_authorized(Admin(tmp_path, tmp_path / "new.toml"))
         assert not is_authorized(Admin(tmp_path))
+
+        # Neither may a change of the replica count give its keys a majority.
+        addition: list[Argument] = [
+            "add-replicas", "--dir", tmp_path / "added", "--replica",
+            *(f"{cluster.subnet}.{number}:{CLIENT_PORT}" for number in (4, 5))]
+        removal: list[Argument] = ["remove-replicas", "--keep", 1, "--for-restore"]
+        for command in (addition, removal):
+            result = run_cedarline(*command, "--config", cluster.replicas[0].config_file)
+            assert result.returncode != 0 and "[admin_keys]" in result.stderr
+        assert not (tmp_path / "added").exists()
+        config_file, key_line = cluster.replicas[0].config_file, table.strip().splitlines()[-1]
+        key_line = key_line.replace('"admin"', '"new"')
+        config_file.write_text(
+            config_file.read_text().replace("\n[admin_keys]", f"\n[admin_keys]\n{key_line}"))
+        run_successfully(*addition, "--config", config_file)
+        added_text = (tmp_path / "added/replica-3/replica.toml").read_text()
+        assert list(tomllib.loads(added_text)["admin_keys"]) == ["new"]

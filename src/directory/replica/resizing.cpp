@@ -1,5 +1,7 @@
 #include "directory/replica/resizing.hpp"
 
+#include <map>
+#include <set>
 #include <utility>
 
 #include <fmt/format.h>
@@ -9,6 +11,7 @@
 #include "directory/recovery/lag_detector.hpp"
 #include "directory/replica/cluster_files.hpp"
 #include "directory/replica/replica_queries.hpp"
+#include "directory/replica/retired_key_filter.hpp"
 
 namespace cedarline::directory {
 namespace {
@@ -33,6 +36,49 @@ void check_reachable(const recovery::ClusterView& view, std::uint32_t replica_co
     if (!view.statuses[index]) {
       throw InputError(fmt::format("replica {} does not answer: start or replace it first", index));
     }
+  }
+}
+
+using AdminKeyIds = std::set<std::uint64_t>;
+
+/// Returns the keys that most of the replicas below `replica_count` that answer list.
+AdminKeyIds find_majority_admin_keys(const recovery::ClusterView& view,
+                                     std::uint32_t replica_count) {
+  const recovery::ReplicaSet replicas =
+      view.get_reachable_replicas() & recovery::make_replica_range(replica_count);
+  std::map<std::uint64_t, std::size_t> vote_counts;
+  AdminKeyIds majority_ids;
+  for (const std::uint32_t index : recovery::list_indexes(replicas)) {
+    const auto& ids = view.statuses[index]->store().keys().admin_key_ids();
+    for (const std::uint64_t id : AdminKeyIds(ids.begin(), ids.end())) {
+      if (2 * ++vote_counts[id] > replicas.count()) {
+        majority_ids.insert(id);
+      }
+    }
+  }
+  return majority_ids;
+}
+
+/// The added replicas copy `keys`, so those of a rolled-back machine could form a majority.
+void keep_majority_admin_keys(std::vector<AdminKey>& keys, AdminKeyIds majority_ids) {
+  std::erase_if(keys,
+                [&](const AdminKey& key) { return !majority_ids.contains(get_admin_key_id(key)); });
+  for (const AdminKey& key : keys) {
+    majority_ids.erase(get_admin_key_id(key));
+  }
+  if (!majority_ids.empty()) {
+    throw InputError(
+        "the added replicas copy the [admin_keys] of this replica.toml, which lack a key that most "
+        "replicas list: add it first, or run the command on another replica");
+  }
+}
+
+void check_remaining_admin_keys(const recovery::ClusterView& view, std::uint32_t remaining_count) {
+  if (find_majority_admin_keys(view, remaining_count) !=
+      find_majority_admin_keys(view, get_replica_count(view))) {
+    throw InputError(
+        "the removal would change which [admin_keys] most replicas list: correct the outdated "
+        "replica.toml files and send SIGHUP first");
   }
 }
 
@@ -113,6 +159,7 @@ std::vector<fs::path> add_replicas(const fs::path& config_file,
   const std::uint32_t previous_count = get_replica_count(view);
   check_procedure(previous_count, previous_count + addresses.size(), is_for_restore);
   check_reachable(view, previous_count);
+  keep_majority_admin_keys(config.admin_keys, find_majority_admin_keys(view, previous_count));
   config.peer_addresses.resize(previous_count);
   const std::vector<ReplicaConfig> added = plan_added_replicas(output_directory, config, addresses);
   create_added_replica_files(config, added);
@@ -147,6 +194,7 @@ void remove_replicas(const fs::path& config_file, std::uint32_t remaining_count,
   }
   check_procedure(get_replica_count(view), remaining_count, is_for_restore);
   check_reachable(view, remaining_count);
+  check_remaining_admin_keys(view, remaining_count);
   for (std::uint32_t index = 0; index < remaining_count; ++index) {
     if (!recovery::has_newest_keys(view, view.statuses[index]->store())) {
       throw InputError(fmt::format(

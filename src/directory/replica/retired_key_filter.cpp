@@ -44,19 +44,26 @@ const recovery::KeyStatus& find_newest_report(const ReportedKeys& reported_keys,
   return *newest;
 }
 
-std::uint64_t get_admin_key_id(const AdminKey& key) {
-  return wire::Reader(key.public_key).read<std::uint64_t>();
+void record_missing_admin_keys(recovery::KeyStatus& report, const std::vector<AdminKey>& own_keys) {
+  for (const AdminKey& key : own_keys) {
+    if (std::ranges::count(report.admin_key_ids(), get_admin_key_id(key)) == 0) {
+      report.add_missing_admin_key_ids(get_admin_key_id(key));
+    }
+  }
 }
 
 /// Returns the own keys that more replicas list than lack. So a minority of machines that are
-/// rolled back neither reinstates a revoked key nor blocks a new one.
+/// rolled back neither reinstates a revoked key nor blocks a new one. A report has no vote against
+/// a key that was loaded after it: its replica may be lost for good.
 std::vector<AdminKey> select_admin_keys(std::vector<AdminKey> keys,
                                         const ReportedKeys& other_reports) {
   std::erase_if(keys, [&](const AdminKey& key) {
     int margin = 1;
     for (const recovery::KeyStatus& report : other_reports) {
-      if (!report.generation_ids().empty()) {
-        margin += std::ranges::count(report.admin_key_ids(), get_admin_key_id(key)) > 0 ? 1 : -1;
+      if (std::ranges::count(report.admin_key_ids(), get_admin_key_id(key)) > 0) {
+        ++margin;
+      } else if (std::ranges::count(report.missing_admin_key_ids(), get_admin_key_id(key)) > 0) {
+        --margin;
       }
     }
     return margin <= 0;
@@ -65,6 +72,10 @@ std::vector<AdminKey> select_admin_keys(std::vector<AdminKey> keys,
 }
 
 }  // namespace
+
+std::uint64_t get_admin_key_id(const AdminKey& key) {
+  return wire::Reader(key.public_key).read<std::uint64_t>();
+}
 
 StoredKeyReports::StoredKeyReports(const std::filesystem::path& runtime_directory)
     : path_(runtime_directory / "newer-keys") {
@@ -112,6 +123,7 @@ bool RetiredKeyFilter::update_keys(const std::shared_ptr<const DirectoryKeys>& l
     if (index != view.own_index && is_valid_report(status, view.network_id)) {
       reported_keys_[index] = status;
       reported_keys_[index].clear_newer_reports();
+      record_missing_admin_keys(reported_keys_[index], loaded_keys->admin_keys);
     }
   }
   ReportMap newer_reports;

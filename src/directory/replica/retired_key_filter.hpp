@@ -12,6 +12,9 @@ namespace cedarline::directory {
 /// retired keys would be valid again, but not its replica's next report.
 using ReportedKeys = std::vector<recovery::KeyStatus>;
 
+/// Returns the entry of `key` in KeyStatus.admin_key_ids.
+std::uint64_t get_admin_key_id(const AdminKey& key);
+
 /// Returns what the replica's own files show.
 recovery::KeyStatus describe_keys(const DirectoryKeys& keys);
 

@@ -59,6 +59,27 @@ TEST_F(RetiredKeyFilterTest, RelayedReportCountsOnlyWhileItsSenderIsAbsentAndIsN
   EXPECT_FALSE(is_retired());
 }
 
+TEST_F(RetiredKeyFilterTest, AbsentReplicasOutvoteOnlyAdminKeysThatWereLoadedBeforeTheirReports) {
+  DirectoryKeys keys = *keys_;
+  keys.admin_keys = {{.name = "revoked", .public_key = {1}}};
+  report_keys(1, {10, 11});
+  view_.statuses[1] = view_.statuses[2];
+  filter_.update_keys(std::make_shared<DirectoryKeys>(keys), view_);
+  EXPECT_TRUE(filter_.get_keys().admin_keys.empty());
+
+  view_.statuses[1].reset();
+  view_.statuses[2].reset();
+  keys.admin_keys.push_back({.name = "new", .public_key = {2}});
+  RetiredKeyFilter next_filter(reported_keys_);
+  next_filter.update_keys(std::make_shared<DirectoryKeys>(keys), view_);
+  ASSERT_EQ(next_filter.get_keys().admin_keys.size(), 1U);
+  EXPECT_EQ(next_filter.get_keys().admin_keys.front().name, "new");
+
+  report_keys(1, {10, 11});
+  next_filter.update_keys(std::make_shared<DirectoryKeys>(keys), view_);
+  EXPECT_TRUE(next_filter.get_keys().admin_keys.empty());
+}
+
 TEST_F(RetiredKeyFilterTest, IgnoresTheKeysOfAnotherNetwork) {
   view_.network_id = 1;
   report_keys(7, {20});
