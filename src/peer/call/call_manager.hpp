@@ -55,7 +55,10 @@ class CallManager final : public overlay::Component, private link::Handler {
     context_.is_directory_silent = route.state == overlay::NoticeRoute::State::directory_silent;
   }
   void handle_timeout(TimePoint now) override { update_calls(now); }
-  TimePoint poll_timeout() const override { return context_.update_time; }
+  /// A step of the wall clock brings the expiry forward, which any input of the peer so detects.
+  TimePoint poll_timeout() const override {
+    return std::min(context_.update_time, get_ring_expiry());
+  }
   bool is_ready_to_exit() const override;
 
  private:

@@ -13,7 +13,7 @@ constexpr Duration ring_notice_margin = 60ms;
 constexpr Duration fresh_permit_timeout = 700ms;
 
 /// A ring outlasts a forward step of the wall clock by at most this, unless it is renewed.
-constexpr Duration step_renewal_timeout = 400ms;
+constexpr Duration step_renewal_timeout = 300ms;
 /// By then the caller's audio has normally confirmed the answer, which so needs no report.
 constexpr Duration answer_report_delay = 1s;
 
@@ -121,7 +121,7 @@ void IncomingCall::answer_call(TimePoint now, CommandId id) {
     return;
   }
   answer_command_ = id;
-  if (now >= get_ring_expiry()) {
+  if (now >= permits_.get_expiry()) {
     end_ring(now, call::EndState::PERMIT_EXPIRED);
     return;
   }
@@ -213,10 +213,17 @@ void IncomingCall::update_stage(Schedule& schedule) {
   }
 }
 
+TimePoint IncomingCall::get_ring_expiry() const {
+  return get_stage() == Stage::ringing
+             ? std::max(permits_.get_expiry(), std::min(renewal_deadline_.value_or(never),
+                                                        permits_.get_boot_clock_expiry()))
+             : no_deadline;
+}
+
 // A step of the wall clock is a pause of the machine, or only a correction. A new permit tells them
 // apart, so the ring waits for one request. It cannot be answered meanwhile.
 bool IncomingCall::has_ring_expired(Schedule& schedule) {
-  if (!schedule.is_due(get_ring_expiry())) {
+  if (get_stage() != Stage::ringing || !schedule.is_due(permits_.get_expiry())) {
     renewal_deadline_.reset();
     return false;
   }

@@ -44,9 +44,7 @@ class IncomingCall final : public Call {
   }
   bool has_id(CallId id) const override { return Call::has_id(id) || id == merged_dial_id_; }
   bool is_incoming() const override { return true; }
-  TimePoint get_ring_expiry() const override {
-    return get_stage() == Stage::ringing ? permits_.get_expiry() : no_deadline;
-  }
+  TimePoint get_ring_expiry() const override;
 
   /// Returns the supernode that first delivered the invite.
   const Address& get_router() const { return router_; }

@@ -406,9 +406,8 @@ TEST_F(MissedCallTest, RingOutlastsAStepOfTheWallClockOnlyWithANewPermit) {
   EXPECT_EQ(ann->count_events(EventKind::call_ended), 0);
   cut_off_peer(*ann);
   ann->wall_clock_offset += 1h;
-  // Any input of the call makes it read the clocks.
-  ann->run_command({.kind = set_mute});
-  network.run_for(401ms);
+  ann->run_command({get_status});
+  network.run_for(301ms);
   EXPECT_EQ(get_last_event(ann, EventKind::call_ended).reason, CallEndReason::permit_expired);
 }
 
