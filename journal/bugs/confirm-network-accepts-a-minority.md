@@ -1,0 +1,9 @@
+# After a resize, `confirm-network` accepts a minority
+
+**Found by** an outside tester, a model. It reports a majority for 2 of 6 replicas after a growth from three, and for 0 of 3 if only removed replicas have loaded the file.
+
+**Cause.** Without a quorum, `Redirector::refresh_view` leaves `replica_count` 0, and `confirm_network` uses the outdated count of the operator's copy. It also counts replica indices at or above the count.
+
+**Fix.** Not fixed yet, and no fix has been tried.
+
+**Test.** None yet.

@@ -1,0 +1,9 @@
+# A replica that crashes every minute fires no alert
+
+**Found by** an outside tester, a model. A replica was killed five times, 63 s apart. Prometheus saw ten changes of `up`, two of `cedarline_directory_serving`, and fired no alert.
+
+**Cause.** `ReplicaUnstable` counts changes of `cedarline_directory_serving`, which a dead process does not export. No rule counts restarts.
+
+**Fix.** Not fixed yet, and no fix has been tried.
+
+**Test.** None yet.

@@ -1,0 +1,9 @@
+# Rejecting a withdrawn contact request discards the next one
+
+**Found by** an outside tester, a model. A sender withdraws its request. 70 s later the recipient, whose list is empty, rejects it. The sender's next `add_contact` succeeds, and no request is listed.
+
+**Cause.** `InboxStore::close_request` turns a withdrawn entry into a rejected one. That is meant for a withdrawal just before the rejection, but has no time bound.
+
+**Fix.** Not fixed yet, and no fix has been tried.
+
+**Test.** None yet.

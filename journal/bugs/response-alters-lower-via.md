@@ -1,0 +1,9 @@
+# Responses add `received=::` to other hops' Via headers
+
+**Found by** an outside tester, a model. A proxy forwards an INVITE from an IPv6 phone. In the response the second Via ends with `;received=::`. A request with `maddr` in a lower Via gets 400.
+
+**Cause.** `parse_via` in `sip_stack.cpp` runs for every Via header, but Sofia-SIP replaces its placeholder only in the topmost.
+
+**Fix.** Not fixed yet, and no fix has been tried.
+
+**Test.** None yet.

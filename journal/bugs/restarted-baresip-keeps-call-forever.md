@@ -1,0 +1,9 @@
+# The gateway never ends the call of a restarted baresip
+
+**Found by** an outside tester, a model. baresip is killed during a call, and started again. After 18 media timeouts the call is still connected, and another caller gets `busy`.
+
+**Cause.** `Dialog::send_probe` uses OPTIONS, and ends the call only on 481, 408 or a transport error. RFC 3261, 12.2.2, lets a phone answer 200 without the dialog.
+
+**Fix.** Not fixed yet, and no fix has been tried.
+
+**Test.** None yet.
