@@ -6,8 +6,10 @@ A phone asked for a sign-in just after its account's suspension. After the reins
 
 **Cause.** The suspension counted as a dated login, and the retried command lay within the clocks' drift of it.
 
-**Fix.** A suspension has no date. It refuses every sign-in by itself.
+**Fix.** A suspension has no date. It refuses every sign-in by itself. That alone did not help, because the gateway's own last login lay within the drift too.
+So the gateway dates its sign-in again after each `account_suspended`, which proves that the account has no login.
 
 **Cost.** A `sign_in` from before a suspension that reaches the directory only after its end succeeds.
 
 **Test.** `SessionEndCauseTest.SignInFromJustAfterALongSuspensionBeganSucceedsAtItsEnd` failed before.
+The gateway's part has no test in the project, since it takes over 250 s of real time. The tester's script confirmed it.

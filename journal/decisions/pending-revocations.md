@@ -21,7 +21,7 @@ A directory of version 0.3 confirms nothing. Accepting the reply to the session'
 |---|---|
 | The replica proposes the existing `sign_out` for the session id that it reads | The application of the log is unchanged. If a resume intervenes, the client's retransmission repeats it |
 | An active session still sends its own sign-out | The revocation costs a key exchange, and so waits for a sign-in slot, which can take minutes in a storm |
-| A full disk erases the record, and then tries the write again | The erasure frees a block. The credentials go even if it does not |
+| A full disk erases the record, and then tries the write again | The erasure frees a block. The credentials go even if it does not. A file that holds an earlier revocation stays, since that one was acknowledged |
 | Back-off up to 30 s, or 2 s with an unstored `invisible` | The user may sign in elsewhere next, and few revocations carry that choice |
 
 **Cost.** Format 6 of the `session` file, which version 0.3 does not open. The user's numeric id stays in it until the confirmation. An exit waits for one attempt, up to 4.5 s in an outage.

@@ -29,6 +29,8 @@ namespace {
 
 /// 128 KiB at a supernode or witness. A client rarely sees one signature twice.
 constexpr std::size_t memoized_signatures_max = 4096;
+/// The new session is live meanwhile, and its rings wait too.
+constexpr Duration revocation_wait_max = 1s;
 
 std::unique_ptr<link::UplinkScheduler> create_uplink(const overlay::PeerConfig& config,
                                                      Transport& transport) {
@@ -121,7 +123,7 @@ struct Peer::Components final : overlay::Listener,
     const auto end_revocation = output.add_write();
     const TimePoint deadline = session.get_grant_deadline();
     // Until then, the `session` record holds the id of a previous user.
-    session.await_revocations(now, deadline, end_revocation);
+    session.await_revocations(now, std::min(deadline, now + revocation_wait_max), end_revocation);
     presence.commit_lists(now, deadline, end_list_write);
     attachments.commit_supernodes(now, deadline, end_supernode_write);
   }

@@ -206,6 +206,10 @@ Duration Session::try_sign_in(Client& client) {
     return {};
   }
   log_message(account_.user, fmt::format("cannot sign in: {}", error->message));
+  if (error->code == ErrorCode::account_suspended) {
+    // The account has no login now, so only a later one could be displaced.
+    sign_in_.emplace(&marker_);
+  }
   if (client::is_final_refusal(error->code, runtime::read_boot_clock() - start_time) ||
       error->code == ErrorCode::upgrade_required) {
     set_state(State::refused);

@@ -206,7 +206,7 @@ void DeviceStore::write_until_durable(TimePoint now, TimePoint deadline,
       now, overlay::StateKey::session, encode_record(), deadline,
       [=, this, is_erasure = is_erasure_pending()](TimePoint now, const Result<>& result) {
         if (!result && may_free_space && now < deadline && is_erasure_pending() && !enrollment_ &&
-            !revocations_.empty()) {
+            !revocations_.empty() && !has_earlier_revocation_) {
           // A full disk can still erase the credentials, which may make room for the revocation.
           context_.state_store.commit_record(now, overlay::StateKey::session, {}, deadline,
                                              [=, this](TimePoint now, const Result<>& /*result*/) {
@@ -236,6 +236,12 @@ void DeviceStore::repeat_write(TimePoint now) {
 }
 
 void DeviceStore::erase_record(TimePoint now, TimePoint deadline, const CommitCallback& callback) {
+  if (!is_erasure_pending()) {
+    has_earlier_revocation_ =
+        std::ranges::any_of(revocations_, [&](const PendingRevocation& revocation) {
+          return revocation.device_id != record_.device.id;
+        });
+  }
   erasure_ = Erasure::pending;
   commit_until_durable(now, {}, deadline, callback);
 }

@@ -156,6 +156,8 @@ class DeviceStore {
   std::uint64_t network_id_ = 0;
   TimePoint repeat_time_ = no_deadline;
   std::uint32_t enrollment_count_ = 0;
+  /// At the start of the pending erasure. The file must then not be erased to free space.
+  bool has_earlier_revocation_ = false;
   Erasure erasure_ = Erasure::none;
   Protocol stored_protocol_;
   ReplicaChoice replica_choice_;

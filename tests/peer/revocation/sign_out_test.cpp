@@ -96,6 +96,22 @@ TEST_F(SignOutTest, FailsIfAFullDiskCannotStoreItButErasesTheCredentials) {
   expect_revocation(revocation_timeout);
 }
 
+TEST_F(SignOutTest, OnAFullDiskErasesNoEarlierRevocation) {
+  device_.write_duration = 100ms;
+  const Bytes record = device_.records.at(overlay::StateKey::session);
+  const CommandId id = device_.submit_command(make_sign_in("bob"));
+  ASSERT_TRUE(network.run_until(
+      [&] { return device_.records.at(overlay::StateKey::session) != record; }, reply_deadline));
+  cut_off_peer(device_);
+  // An unanswered revocation does not hold the new session's output for long.
+  ASSERT_TRUE(network.run_until([&] { return device_.replies.contains(id); }, 2s));
+  ASSERT_EQ(get_outcome(device_.replies.at(id)), ok);
+  device_.disk_fault = DiskFault::full;
+  EXPECT_EQ(get_outcome(device_.run_command({sign_out})), ErrorCode::storage_failure);
+  restart_peer(device_);
+  expect_revocation(revocation_timeout);
+}
+
 TEST_F(SignOutTest, IsNotRefusedBelowTheMinimumVersion) {
   set_minimum_version();
   restart_peer(device_);
