@@ -1,9 +1,70 @@
-# Open work in 0.3
+# Open work
+
+What the known issues do not show: what was not run, what got worse, and what must be decided. All testers and reviewers were models.
+
+## State of 0.4
+
+The crashes, the upgrade, the revocations, the leaks, the lost data, the order of logins and the blocked sign-ins that outside testers found in 0.3 are fixed, except as listed here.
+
+### Partly fixed or open
+
+| Bug | What remains |
+|---|---|
+| A wrongly applied entry | Open. A checkpoint at each digest request wrote 4.7 times as much, and was reverted; the replay from it was not built. [The proof](decisions/certified-stores.md) covers only a fault that repeats |
+| Stale replicas, and unsigned histories | Unchanged, with [their proof](bugs/K1.md) |
+| `restore` and `recover` | Used tokens are void. Suspensions and deletions of the lost period are still undone |
+| [A password change in a call](bugs/snapshot-dials-after-password-change.md) | A modified copy can dial until the live device's call ends |
+| [Invisible users](bugs/permit-shows-invisible-session.md#open) | The directory no longer shows their sessions. Witnesses and the index group do |
+| [The old SIP phone](bugs/old-sip-phone-takes-next-call.md) | A quarantined port that must be reused, and a phone that has never sent |
+| Secrets | A password that looks like a setting's name is printed as an unknown key. Not every copy of a proof is zeroed |
+| Lists after a crash | A resume does not wait for lists that a crash left outdated |
+| Missed calls | Lost with the caller's state directory, or if both ends are killed |
+| [Lost witnesses](decisions/short-leases.md) | 11 to 16 block password sign-ins for about 8 minutes. 17 or more, or a `restore` that cannot prove the last roster, still block them for 3 h 35 min |
+| [A restore beside a depleted roster](bugs/restore-waits-for-blocked-predecessor.md) | It waits 8 minutes, while `status` says 214. The tester's script allows 60 s, and still fails |
+| A second upgrade after a downgrade to 0.2 | Devices resume, but password sign-ins wait |
+| Mixed versions | [Clients of 0.3 stop ringing](bugs/previous-release-stops-ringing-after-short-lease.md) after 7 minutes of an outage, and are not rung by invisible strangers. A directory of 0.3 confirms no sign-out, and a client is locked out after 32. The changelog has the order; no test |
+
+**To decide:** the wire version is still 3, because every change is additive. Raising it would turn the last row into `upgrade_required`, and end all clients of 0.3. The programs and the library's soname still say 0.3.
+
+### Weaker than in 0.3
+
+- After 6 to 7 minutes without the directory, a ring needs 19 witnesses, not 13. By calculation, 2.9% of rosters cannot ring with 25% of their members down (0.002% before), and 48% with 40% down (1.3%). No full-size outage has run with this.
+- A login within its own round trip of another [must be repeated](decisions/login-intervals.md#cost). Near a replica that is 0.45 s from the others, that was 12 of 12 that followed a grant at once.
+- After a forward step of the wall clock, a ring lasts up to 0.3 s without a valid permit. It cannot be answered meanwhile.
+- A pool of exactly 31 loses its roster after a ban, suspension or deletion. A copy with the same machine id and path can cause a witness's erasure without a password.
+- A device that cannot reach a serving directory for 12 s after a password change makes no new calls until it does.
+- An admin key works only while most replicas list it. `restore` and `recover` void all tokens.
+- Audio from SIP has at least 40 ms more delay. A password sign-in waits for up to four more syncs, and `check_deletion` shows anyone that a name was deleted.
+
+### Not measured or not checked
+
+- The CPU cost of `_GLIBCXX_ASSERTIONS` in the programs, of the further lookups in each directory request, and of the gateway's constant frames. The manual's figures are those of 0.3.
+- No spin model covers the ring after a clock step, the certificate's expiry, the dated operator's sign-out, the admin keys' majority, or the late quorum in a handover.
+- CI opens archives that 0.2 and 0.3 wrote under load, and does not run those programs. 0.2 allows five replicas, so its archives have 3 and 5. A tester ran 14 live upgrades under load, without a loss.
+- Not seen to fail without their fix: `LoginSkewTest`, `LateHashCache`, `LateRetirementTest`, `ShortLeaseTest`, `TakeoverNoticeSizeTest`, the test of a plain `up`, and those of the choice of a trunk, late RTP, the quarantine and eight further SIP fixes.
+- Without a test: the replica's check of a reply's size, the gateway's new date after a suspension, the reset of `granted_blocks_`, and two cases of erasure.
+- The gateway now sends frames in silence, so an outside script that counts frames no longer proves audio.
+- A review of the changed checks follows.
+
+### Leads
+
+Seen once, or only read:
+
+- Six replicas up to 980 ms apart were still down 165 s after repeated restarts.
+- A pending unattended sign-in re-created an account that the operator had deleted: a deletion has no date.
+- In simulations by an outside generator, 3 of 10 seeds broke a promise: a late reply and a late end of a session, both on supernodes with at most 1% of a core, and a stranger's ring at an invisible user.
+- A failed write of the roster record is not repeated. After `--witness-leases none`, a second `restore` may skip a wait. Shards never merge.
+- A token without `iat` is refused for a day after a `restore`. Peers that return to 0.3 exit, which can block takeovers.
+- A switch of users can hold back `ringing` and the replies of call controls for 4.5 s.
+- A dead SIP phone is listed as `no_answer`, not `offline`. An `answer` that `sign_out` follows at once is listed as missed. On a terminal, `hang_up` after a refused dial misses the live call.
+- `CEDARLINE_PROXY` breaks `up`. Password hashes that have timed out keep a core busy.
+
+## Carried over from 0.3
 
 What the known issues do not show: what was not run, what got worse, and what must be decided. All testers and reviewers were models. Nearly every run
 shared 32 cores with seven other workloads, at a load of 50 to 290, so real-time results are weak and long simulations were cut short.
 
-## Mechanisms
+### Mechanisms
 
 | Mechanism | State |
 |---|---|
@@ -21,7 +82,7 @@ shared 32 cores with seven other workloads, at a load of 50 to 290, so real-time
 
 The `migration` module [lacks](decisions/migration.md) disks without a network id, old log entries and key files. A clean build takes [93% of the CPU time of 0.2](results/versions-side-by-side.md), against a goal of 60%.
 
-## Speed
+### Speed
 
 | Figure | 0.2 | Now (worst) | Target | Entry |
 |---|---|---|---|---|
@@ -40,7 +101,7 @@ The `migration` module [lacks](decisions/migration.md) disks without a network i
 No speed target was worked on after these measurements. The benchmark's host was noisy, which favours these ratios, and the ratios of 0.2 in this table are from a quiet one. In absolute CPU time, direct calls and resumes are slower than in 0.2. The directory's share of a direct call has had no
 attempt. The [collapse](decisions/queue-collapse.md) is narrowed, not removed.
 
-## Scenarios
+### Scenarios
 
 Simulated, one seed each unless an entry above says otherwise.
 
@@ -50,7 +111,7 @@ Simulated, one seed each unless an entry above says otherwise.
 - On real processes, `real-morning` with seed 7301 kept every promise and failed no call. It missed the time to callable (3.31 s), the audio gap (2.48 s) and the amplification (1.56).
 - **Not run on this code:** `pool-loss` on real processes, and the last two steps of [the installation check](results/installation-check.md).
 
-## Outside tests
+### Outside tests
 
 | Topic | Minutes | Result | Not tried |
 |---|---|---|---|
@@ -65,7 +126,7 @@ The audit once failed with seed 101 at four replicas, on a rule that is [stricte
 
 Challenges are dropped while a replica lacks an exact log clock. That wait was only shortened.
 
-## Guarantees that are weaker than in 0.2
+### Guarantees that are weaker than in 0.2
 
 - [Lost witnesses block password sign-ins](bugs/lost-witnesses-block-sign-ins.md) for about 8 minutes, and for a lease if they are over 16 of a roster.
 - A callee that is paused with its clock rings for the rest of its permit: 3 s instead of 2, or 15 s from witnesses. If the caller's machine is paused with it, [it can also answer](decisions/answer-permits.md).
@@ -74,7 +135,7 @@ Challenges are dropped while a replica lacks an exact log clock. That wait was o
 - A party that forges its source can aim 25 audio packets at a third party, not only probes.
 - A dial that is cancelled at once can ring for one round trip.
 
-## Worse than 0.2
+### Worse than 0.2
 
 - A takeover waits up to 15.9 s if witnesses have signed for that user, and 3.1 s during a ring. In `flash-storm`, 39 to 56% of them wait over 5 s.
 - A `--relay-only` caller fails above round trips of about 740 ms. A link handshake verifies two signatures.
@@ -85,7 +146,7 @@ Challenges are dropped while a replica lacks an exact log clock. That wait was o
   `relay-capacity` failed 24 to 38% of calls with `--media-sample 0.1`.
 - Two disputed stores now both stop serving.
 
-## Changed checks
+### Changed checks
 
 [A review](results/review-of-changed-checks.md) covers the changes from d3a7b77e to bca87f45. The test of a restart of every supernode [is looser](bugs/pool-restart-fails-one-percent.md): its bound of 1% is an expected failure again, and CI enforces 2%.
 

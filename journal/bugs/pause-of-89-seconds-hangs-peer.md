@@ -11,4 +11,4 @@ My first fix was the loop alone. The test, which tries every pause up to two min
 
 **Elsewhere.** I read the loops over timers and queues in `link`, the lookup resolver, the fence runner, the roster service, the notifier and the witness's download. Each removes an entry or moves it into the future.
 
-**Test.** `LinkTest.PauseOfAnyLengthDuringAHandshakeEndsInAWorkingLink`. A frozen host of the harness now keeps up to 256 datagrams.
+**Test.** `LinkTest.PauseOfAnyLengthDuringAHandshakeEndsInAWorkingLink`. Every other frozen host of the harness now keeps up to 256 datagrams. At first all did; a review found that this removed the sleeping machine from every scenario.

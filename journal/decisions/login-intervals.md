@@ -48,7 +48,7 @@ since only a person can decide. A restart of the program is a new command: its m
 
 ## The audit
 
-Its rule allowed `login_order_unknown` only after a loss of all clocks. It now also allows it for logins that it does not order (under 1 s apart), and within 5 s during `delay_packets`. In both cases it had accepted a wrong winner or `superseded`
+Its rule allowed `login_order_unknown` only after a loss of all clocks. It now also allows it for logins that it does not order (under 1 s apart), and during `delay_packets` within four times the longest delay more, up to 5 s. In both cases it had accepted a wrong winner or `superseded`
 before, or failed on a correct run.
 
-A model that did not write the change reviewed it. It found that two logins which were both refused excused each other, which is corrected.
+A model that did not write the change reviewed it. It found that two logins which were both refused excused each other, which is corrected. A second review found that any `delay_packets` excused 5 s, whatever its delay; that is corrected too.

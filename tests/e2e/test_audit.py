@@ -175,13 +175,13 @@ def test_loss_of_all_clocks_excuses_only_the_refusal_of_a_pending_login(
         [f"single_session.{expected_rule}"] if expected_rule else [])
 
 
-@pytest.mark.parametrize("is_excused, command_time, fault_name", [
-    (True, 9.5, "reboot"), (False, 9, "reboot"), (True, 9, "delay_packets"),
-    (False, 15.2, "delay_packets")])
+@pytest.mark.parametrize("is_excused, command_time, max_delay", [
+    (True, 9.5, 0), (False, 9, 0), (True, 9, 0.3), (False, 7, 0.3), (True, 7, 6), (False, 15.2, 6)])
 def test_order_is_unknown_only_within_the_error_of_a_date(is_excused: bool, command_time: float,
-                                                          fault_name: str) -> None:
-    violated_rules = list_violated_rules(make_retried_login("old", command_time, UNKNOWN_ORDER),
-                                         faults=[FaultPeriod(fault_name, True, 4, 16)])
+                                                          max_delay: float) -> None:
+    violated_rules = list_violated_rules(
+        make_retried_login("old", command_time, UNKNOWN_ORDER),
+        faults=[FaultPeriod("delay_packets", True, 4, 16, max_delay=max_delay)])
     rule = "single_session.order_is_unknown_only_after_overlap_or_clock_loss"
     assert (rule not in violated_rules) == is_excused
 

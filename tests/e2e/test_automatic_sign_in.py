@@ -11,7 +11,7 @@ from driver import DEFAULT_TIMEOUT, Network, Peer, make_password, wait_until
 from sip import Gateway, UserAgent, create_accounts, format_phone
 
 SUPERSEDED_STATUS = 3
-# Above the error of a login's date on this machine.
+# Above the error of a login's date on loopback.
 LOGIN_INTERVAL = 2.0
 
 

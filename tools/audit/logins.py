@@ -89,8 +89,11 @@ def may_overlap(record: Record, login: Login, rival: Login) -> bool:
     """Return whether the errors of the two logins' dates can have spanned their interval."""
     if not login.is_older_than(rival) and not rival.is_older_than(login):
         return True
-    return abs(login.request.send_time - rival.request.send_time) < REPLY_DEADLINE and any(
-        fault.name == "delay_packets" and fault.start_time < login.result_time
+    interval = abs(login.request.send_time - rival.request.send_time)
+    # Each of the two dates has the delays of a request and a reply.
+    return any(
+        interval < min(REPLY_DEADLINE, LOGIN_RESOLUTION + 4 * fault.max_delay)
+        and fault.max_delay > 0 and fault.start_time < login.result_time
         and min(login.request.send_time, rival.request.send_time) < fault.end_time
         for fault in record.faults)
 

@@ -78,9 +78,10 @@ class NetworkFaults:
             self._injector.check_service_during_fault()
 
     def _delay_packets(self) -> None:
-        with self._router.delay_packets(add_reverse_routes(self._choose_partition()),
-                                        self._random.choice(HEAVY_MAX_DELAYS),
-                                        self._random.random()):
+        routes = add_reverse_routes(self._choose_partition())
+        max_delay = self._random.choice(HEAVY_MAX_DELAYS)
+        self._injector.periods[-1].max_delay = max_delay
+        with self._router.delay_packets(routes, max_delay, self._random.random()):
             self._injector.wait_during_fault(LONG_FAULT_DURATIONS[2:])
 
     def _partition_symmetrically(self) -> None:

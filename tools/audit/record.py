@@ -96,6 +96,8 @@ class FaultPeriod:
     end_time: float = math.inf
     # When replicas started although each running one had lost its boot clock or its disk.
     clock_loss_time: float = math.inf
+    # Of one packet, during `delay_packets`.
+    max_delay: float = 0
 
 
 @dataclass

@@ -124,7 +124,9 @@ void Host::handle_packet(TimePoint now, MappingId mapping, const Endpoint& sourc
     device_.set_time(now);
     device_.handle_packet(mapping, source, datagram);
     finish_input();
-  } else if (is_running() && buffered_packets_->size() < buffered_packets_max) {
+  } else if (is_running() && device_.get_index() % 2 == 1 &&
+             buffered_packets_->size() < buffered_packets_max) {
+    // Every other host stands for a stopped process, and the rest for sleeping machines.
     buffered_packets_.get_mutable().push_back({mapping, source, to_bytes(datagram)});
   }
 }
