@@ -6,4 +6,4 @@
 
 **Fix.** Not fixed yet, and no fix has been tried.
 
-**Test.** None yet.
+**Test.** `test_reboot_is_refused_if_the_other_replicas_have_no_raft_link` in `tests/e2e/test_operator_known_issues.py` is expected to fail.

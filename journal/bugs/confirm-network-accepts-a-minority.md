@@ -6,4 +6,4 @@
 
 **Fix.** Not fixed yet, and no fix has been tried.
 
-**Test.** None yet.
+**Test.** `test_removed_replicas_confirm_no_configuration` in `tests/e2e/test_operator_known_issues.py` is expected to fail. It shows the case of removed replicas.

@@ -6,4 +6,4 @@
 
 **Fix.** Not fixed yet, and no fix has been tried.
 
-**Test.** None yet.
+**Test.** `test_replica_that_crashes_every_minute_fires_an_alert` in `tests/e2e/test_operator_known_issues.py` is expected to fail.

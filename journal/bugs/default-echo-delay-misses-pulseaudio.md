@@ -6,4 +6,4 @@
 
 **Fix.** Not fixed yet, and no fix has been tried.
 
-**Test.** None yet.
+**Test.** None. It needs a PulseAudio server, and the result depends on the machine's load.

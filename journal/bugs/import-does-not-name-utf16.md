@@ -6,4 +6,4 @@
 
 **Fix.** Not fixed yet, and no fix has been tried.
 
-**Test.** None yet.
+**Test.** `test_import_accepts_or_names_utf16` in `tests/e2e/test_operator_known_issues.py` is expected to fail.

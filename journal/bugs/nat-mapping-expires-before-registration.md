@@ -6,4 +6,4 @@
 
 **Fix.** Not fixed yet, and no fix has been tried.
 
-**Test.** None yet.
+**Test.** `test_registered_phone_keeps_its_nat_mapping` in `tests/e2e/test_sip_known_issues.py` is expected to fail. It uses no NAT, and checks that the gateway is silent for 30 s of a longer registration.

@@ -6,4 +6,4 @@
 
 **Fix.** Not fixed yet, and no fix has been tried.
 
-**Test.** None yet.
+**Test.** None. The same pause in virtual time, with up to 600 clients and no CPU limit, did not grow the pool by more than one.

@@ -6,4 +6,4 @@
 
 **Fix.** Not fixed yet, and no fix has been tried.
 
-**Test.** None yet.
+**Test.** `PeerKnownIssueTest.ExpectedFailureRingOnASlowLogCausesAtMostFivePermitCommandsASecond` is expected to fail. Its commits take up to 4 s.

@@ -6,4 +6,4 @@
 
 **Fix.** Not fixed yet, and no fix has been tried.
 
-**Test.** None yet.
+**Test.** `test_peer_tries_the_second_address_of_its_proxy` in `tests/e2e/test_proxy_addresses.py` is expected to fail.

@@ -6,4 +6,4 @@
 
 **Fix.** Not fixed yet, and no fix has been tried.
 
-**Test.** None yet.
+**Test.** `PeerKnownIssueTest.ExpectedFailureRejectionOfAWithdrawnRequestDoesNothing` is expected to fail.

@@ -6,4 +6,4 @@
 
 **Fix.** Not fixed yet, and no fix has been tried.
 
-**Test.** None yet.
+**Test.** `test_response_repeats_a_lower_via_unchanged` in `tests/e2e/test_sip_known_issues.py` is expected to fail.

@@ -6,4 +6,4 @@
 
 **Fix.** Not fixed yet, and no fix has been tried.
 
-**Test.** None yet.
+**Test.** `test_call_ends_if_a_restarted_phone_accepts_every_options` in `tests/e2e/test_sip_known_issues.py` is expected to fail. A scripted phone answers as baresip does.

@@ -143,6 +143,15 @@ TEST_F(HttpProxyTest, RefusedCredentialsPauseEveryTunnel) {
   EXPECT_TRUE(transport.get_proxy()->may_connect(read_boot_clock() + 10s));
 }
 
+// journal/bugs/port-refusal-with-407-pauses-all-tunnels.md
+TEST(HttpProxy, ExpectedFailureRefusalOfOnePortWithAcceptedCredentialsPausesNoOther) {
+  HttpProxy proxy({INADDR_LOOPBACK, 3128}, "ann:secret");
+  const TimePoint now{1min};
+  proxy.handle_response(now, {INADDR_LOOPBACK, 443}, 200);
+  proxy.handle_response(now, {INADDR_LOOPBACK, 8000}, 407);
+  EXPECT_TRUE(proxy.may_connect(now));
+}
+
 TEST_F(HttpProxyTest, SilentOrClosedProxyIsReported) {
   start_tunnel();
   EXPECT_THAT(wait_for_failure(), HasSubstr("no valid response"));

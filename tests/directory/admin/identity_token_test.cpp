@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "base/check.hpp"
 #include "directory/admin/identity_service.hpp"
 
 namespace cedarline::test {
@@ -40,6 +41,20 @@ TEST_P(IdentityTokenTest, AcceptsWhatIdentityServicesIssue) {
         Json{{"exp", now + 86'400}}}) {
     EXPECT_EQ(verify_changed_claims(changes), "ann") << changes;
   }
+}
+
+// journal/bugs/token-with-64-bit-claim-is-refused.md
+TEST(IdentityClaimTest, ExpectedFailureUnusedClaimMayHave64Bits) {
+  IdentityService service;
+  directory::IdentityKeys keys;
+  *keys.Add() = service.describe_key();
+  const auto is_accepted = [&](std::uint64_t tenant_id) {
+    Json claims = service.make_claims("ann", now);
+    claims["tenant_id"] = tenant_id;
+    return directory::verify_identity_token(service.sign_token(claims), keys, now).has_value();
+  };
+  CEDARLINE_CHECK(is_accepted(INT64_MAX));
+  EXPECT_TRUE(is_accepted(UINT64_MAX));
 }
 
 TEST_P(IdentityTokenTest, RefusesWrongClaims) {
