@@ -16,7 +16,7 @@ from pathlib import Path
 import pytest
 
 from administration import Admin
-from cluster import CLIENT_PORT, Cluster, replace_toml_value, start_replicas
+from cluster import CLIENT_PORT, Cluster, replace_toml_value, start_replicas, wait_until_serving
 from create_upgrade_fixture import (BACKED_UP_CONTACTS, DECOMPOSED_PASSWORD, FINAL_CONTACTS,
                                     IMPORTED_USERS, RECOVERED_CONTACTS)
 from driver import (CEDARLINE, DEFAULT_TIMEOUT, REPOSITORY, Message, Peer, connect_call,
@@ -116,6 +116,36 @@ def test_restore_of_the_old_program_raises_the_epochs(old_cluster: Cluster) -> N
     peer = old_cluster.start_peer(old_cluster.replicas[0])
     assert peer.sign_in("ann")["epoch"] > make_epoch(1_000_000)
     check_accounts(old_cluster, BACKED_UP_CONTACTS)
+
+
+@pytest.mark.parametrize("old_cluster", ["0.2"], indirect=True)
+@pytest.mark.parametrize("signed_number", [1000, 1_800_000_000])
+def test_sign_network_signs_only_a_later_history_of_a_downgrade(old_cluster: Cluster,
+                                                                signed_number: int) -> None:
+    first, *others = replicas = old_cluster.replicas
+    for replica in replicas:
+        replica.wipe_disk()
+        run_successfully("restore", "--config", replica.config_file, "--epoch-floor", signed_number,
+                         "--from", old_cluster.directory / "backup")
+    start_replicas(replicas)
+    for replica in replicas:
+        wait_until((replica.directory / "run/signed-history").exists)
+    for replica in replicas:
+        replica.wipe_disk()
+        (replica.directory / "data-restored").rename(replica.data_directory)
+    for replica in replicas:
+        replica.start_process()
+    for replica in replicas:
+        replica.wait_for_state("fenced")
+    run_successfully("sign-network", "--config", first.config_file)
+    is_signed = "history" in tomllib.loads((first.directory / "network.toml").read_text())
+    assert is_signed == (signed_number == 1000)
+    if is_signed:
+        for replica in others:
+            shutil.copy(first.directory / "network.toml", replica.directory)
+        assert all(map(is_reload_accepted, replicas))
+        wait_until_serving(replicas)
+        check_accounts(old_cluster, BACKED_UP_CONTACTS)
 
 
 @pytest.mark.parametrize("old_cluster", VERSIONS[1:], indirect=True)

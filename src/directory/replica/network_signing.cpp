@@ -106,7 +106,15 @@ void check_address_change(const overlay::NetworkConfig& network, const ReplicaCo
   }
 }
 
-/// Returns the newest history under which a majority serves. One that `restore` has only staged, or
+/// Whether the replica is fenced only because release 0.2 has started a history after every one in
+/// `ledger`, as the downgrade does.
+bool awaits_signature(const ReplicaStatus& status, const HistoryLedger& ledger) {
+  return status.recovery_advice && status.recovery_advice->is_fenced &&
+         status.history_number > ledger.get_version();
+}
+
+/// Returns the newest history under which a majority serves or, if no replica serves, awaits a
+/// signature. One that `restore` has only staged, or
 /// a resize that has not committed, must stop no replica. Throws InputError if `ledger` lacks the
 /// only such history: its machines may have been restored by mistake, so the operator must confirm
 /// it.
@@ -115,15 +123,21 @@ overlay::History find_serving_history(const overlay::NetworkConfig& network,
   std::map<std::uint32_t, std::set<std::uint32_t>> replica_indexes_by_version;
   overlay::History newest;
   std::uint32_t unknown_number = 0;
-  for (const status::ReplicaReport& report : query_own_replicas(network, config)) {
-    if (!report.status || !report.status->is_serving) {
+  const std::vector<status::ReplicaReport> reports = query_own_replicas(network, config);
+  const bool is_any_serving = std::ranges::any_of(
+      reports, [](const auto& report) { return report.status && report.status->is_serving; });
+  // Fenced replicas must also be a majority of the directory whose history they replace.
+  const std::uint32_t replica_count_min = is_any_serving ? 0 : ledger.get_replica_count(0);
+  for (const status::ReplicaReport& report : reports) {
+    if (!report.status ||
+        !(is_any_serving ? report.status->is_serving : awaits_signature(*report.status, ledger))) {
       continue;
     }
     const overlay::History history{report.status->history_number, report.status->resize_count,
                                    report.status->replica_count};
     auto& indexes = replica_indexes_by_version[history.get_version()];
     indexes.insert(report.status->replica_index);
-    if (!recovery::Quorum::from_replica_count(history.replica_count)
+    if (!recovery::Quorum::from_replica_count(std::max(history.replica_count, replica_count_min))
              .is_reached_by(indexes.size())) {
       continue;
     }

@@ -1,5 +1,6 @@
 #include "directory/replica/redirector.hpp"
 
+#include "directory/core/epoch_floor.hpp"
 #include "directory/recovery/lag_detector.hpp"
 #include "directory/replica/recovery_report.hpp"
 #include "protocol/directory/network_request.hpp"
@@ -9,6 +10,15 @@ namespace cedarline::directory {
 namespace {
 
 constexpr Duration refresh_interval = 100ms;
+
+/// Whether the log runs a history that release 0.2 has started since the signed one. That release
+/// signs nothing, so its `restore` after a downgrade leaves every replica fenced.
+bool has_downgrade_history(const recovery::ReplicaStatus& own) {
+  const auto signed_history = network::parse_history(as_byte_view(own.signed_history()));
+  const std::uint32_t number = own.member().generation().history_number();
+  return own.member().has_leader() && signed_history && signed_history->get_version() < number &&
+         number < first_history_number && own.member().generation().signed_history().empty();
+}
 
 }  // namespace
 
@@ -66,6 +76,13 @@ void Redirector::refresh_view(TimePoint now) {
              .network_serial = keys->network_serial,
              .is_network_file_damaged = keys->is_network_file_damaged};
   status_.witnesses = service_.report.load().status.witnesses;
+  if (has_downgrade_history(view.get_own_status())) {
+    const overlay::History history =
+        recovery::get_log_history(view.get_own_status().member().generation());
+    status_.history_number = history.number;
+    status_.resize_count = history.resize_count;
+    status_.replica_count = history.replica_count;
+  }
   targets_.clear();
   for (const std::uint32_t index : recovery::list_active_voters(view)) {
     if (index != view.own_index && !view.statuses[index]->is_fenced() &&

@@ -94,7 +94,7 @@ struct ReplicaStatus {
   /// Of the configuration that it has loaded. Absent from an earlier version.
   std::optional<std::uint32_t> network_serial;
   bool is_network_file_damaged = false;
-  /// The overlay::History of its log, which `sign-network` signs. Set only while it serves.
+  /// The overlay::History of its log, set only while `sign-network` may sign it.
   std::uint32_t history_number = 0;
   std::uint32_t resize_count = 0;
   std::uint8_t replica_count = 0;
