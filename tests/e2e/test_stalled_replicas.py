@@ -26,7 +26,7 @@ IMPORTED_REVISION = 1
 VARINT = rb"[\x80-\xff]*[\x00-\x7f]"
 
 
-@pytest.mark.parametrize("hung_path", [".", "log/member/wal", ETCD_DATABASE, "store"])
+@pytest.mark.parametrize("hung_path", [".", "log/member/wal", ETCD_DATABASE, "store", "../run"])
 def test_replica_whose_disk_hangs_is_removed(tmp_path: Path, hung_path: str) -> None:
     with Cluster(tmp_path) as cluster:
         _, restarted, hung = cluster.replicas
@@ -50,6 +50,25 @@ def test_leader_whose_disk_hangs_is_removed(tmp_path: Path, hung_path: str) -> N
         wait_until(lambda: any(event["participants"] == expected_participants
                                for event in followers[0].list_events("configuration_stored")),
                    RECOVERY_TIMEOUT)
+
+
+def has_exited(process: psutil.Process) -> bool:
+    try:
+        return bool(process.status() == psutil.STATUS_ZOMBIE)
+    except psutil.NoSuchProcess:
+        return True
+
+
+def test_hung_scrub_does_not_keep_a_stopped_member_running(tmp_path: Path) -> None:
+    with Cluster(tmp_path) as cluster:
+        hung = cluster.replicas[2]
+        hung.set_config_value("scrub_interval_seconds", 1)
+        disk = MockDisk(hung)
+        start_replicas(cluster.replicas)
+        etcd, = map(psutil.Process, hung.list_child_pids())
+        disk.hang_operations(hung.data_directory / ETCD_DATABASE)
+        wait_until(lambda: hung.count_events("member_stopped"), RECOVERY_TIMEOUT)
+        wait_until(lambda: has_exited(etcd))
 
 
 @pytest.mark.parametrize("offset", [0, 16384])

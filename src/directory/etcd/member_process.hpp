@@ -1,5 +1,6 @@
 #pragma once
 
+#include <csignal>
 #include <filesystem>
 #include <memory>
 #include <mutex>
@@ -69,6 +70,8 @@ class MemberProcess {
 
   const std::shared_ptr<MemberClient>& get_client() const { return client_; }
   std::optional<int> wait_for_exit(Duration timeout) { return process_->wait_for_exit(timeout); }
+  /// Does not wait for the exit.
+  void kill_process() { process_->send_signal(SIGKILL); }
 
   /// Runs `task` while every thread of the process is stopped. If another caller has paused it,
   /// this one either `waits` or does nothing.

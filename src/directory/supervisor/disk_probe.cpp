@@ -28,16 +28,30 @@ std::filesystem::path find_newest_file(const std::filesystem::path& directory,
   return {};
 }
 
+/// A new timestamp needs the disk as any write does, but neither a file nor free space. Returns
+/// false if the directory cannot be changed.
+bool sync_timestamp(const std::filesystem::path& path) {
+  const runtime::Descriptor directory(open(path.c_str(), O_DIRECTORY | O_CLOEXEC));
+  if (!directory.is_open() || futimens(directory.get(), nullptr) != 0) {
+    return false;
+  }
+  fsync(directory.get());
+  return true;
+}
+
 }  // namespace
 
-DiskProbe::DiskProbe(const DataDirectory& directory)
-    : directory_(directory), thread_([this](const std::stop_token& stop_token) {
+DiskProbe::DiskProbe(const DataDirectory& directory, const std::filesystem::path& runtime_directory)
+    : directory_(directory), thread_([this, runtime_directory](const std::stop_token& stop_token) {
         do {
           start_time_ = runtime::read_boot_clock();
           probe_disk();
           probe_file(find_newest_file(directory_.get_log_path() / "member/wal", ".wal"));
           probe_file(directory_.get_log_path() / "member/snap/db");
           probe_file(find_newest_file(directory_.get_store_path(), ".log"));
+          // Each start of the member replaces its sockets there.
+          start_time_ = runtime::read_boot_clock();
+          sync_timestamp(runtime_directory);
           start_time_ = no_deadline;
         } while (runtime::sleep_unless_stopped(stop_token, probe_interval));
       }) {}
@@ -47,15 +61,12 @@ Duration DiskProbe::get_wait_duration() const {
   return now - std::min(now, start_time_.load());
 }
 
-// A new timestamp needs the disk as any write does, but neither a file nor free space.
 void DiskProbe::probe_disk() {
   std::error_code error;
   if (const auto space = std::filesystem::space(directory_.get_root(), error); !error) {
     free_space_ = space.available;
   }
-  const runtime::Descriptor directory(open(directory_.get_root().c_str(), O_DIRECTORY | O_CLOEXEC));
-  if (directory.is_open() && futimens(directory.get(), nullptr) == 0) {
-    fsync(directory.get());
+  if (sync_timestamp(directory_.get_root())) {
     sync_durations_.modify([&](auto& durations) {
       std::shift_right(durations.begin(), durations.end(), 1);
       durations.front() = get_wait_duration();

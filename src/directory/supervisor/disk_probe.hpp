@@ -11,12 +11,12 @@
 
 namespace cedarline::directory {
 
-/// Periodically syncs a change to a data directory, and syncs and reads the files that its log and
-/// store append to, on a thread of its own, so that other threads can tell without blocking whether
-/// the disk hangs. A disk that fails the operation does not hang.
+/// Periodically syncs a change to the data and runtime directories, and syncs and reads the files
+/// that the log and store append to, on a thread of its own, so that other threads can tell without
+/// blocking whether a disk hangs. A disk that fails the operation does not hang.
 class DiskProbe {
  public:
-  explicit DiskProbe(const DataDirectory& directory);
+  DiskProbe(const DataDirectory& directory, const std::filesystem::path& runtime_directory);
 
   /// Returns for how long the current operation has been running, or 0 between probes.
   Duration get_wait_duration() const;

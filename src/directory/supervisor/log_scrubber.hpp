@@ -15,6 +15,8 @@ class LogScrubber {
   LogScrubber(ReplicaState& state, etcd::MemberProcess& process);
 
   bool has_found_damage() const { return has_found_damage_; }
+  /// Does not wait for the thread. After it, the exit of etcd starts no further verification.
+  void request_stop() { thread_.request_stop(); }
 
  private:
   void scrub_periodically(const std::stop_token& stop_token);

@@ -33,7 +33,7 @@ ReplicaState::ReplicaState(const SupervisorOptions& initial_options)
       data_directory(options.data_directory),
       host(options.replica_index, options.runtime_directory, rpc::TlsFiles(options.key_directory),
            options.thread_count),
-      disk_probe(data_directory) {
+      disk_probe(data_directory, options.runtime_directory) {
   used_address_count = read_used_address_count(options.runtime_directory);
   network_id = options.network_id;
   std::ifstream rtt_file(options.runtime_directory / rtt_file_name);

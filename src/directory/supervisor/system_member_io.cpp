@@ -33,6 +33,12 @@ class SystemMember final : public RunningMember {
         process_(std::move(process)),
         scrubber_(state, *process_) {}
 
+  /// The scrubber may be blocked on a hung disk, and etcd must not lead until it is joined.
+  ~SystemMember() override {
+    scrubber_.request_stop();
+    process_->kill_process();
+  }
+
   std::shared_ptr<etcd::MemberClient> get_client() const override { return process_->get_client(); }
   std::optional<int> wait_for_exit(Duration timeout) override {
     return process_->wait_for_exit(timeout);
