@@ -173,6 +173,7 @@ The current figures are in the manual: [storms](../docs/storms.md) and [performa
 - [debian-13](results/debian-13.md): Debian 13 and etcd 3.5.
 - [audit](results/audit.md): The black-box audit of the promises.
 - [audit-0.3](results/audit-0.3.md): The audit with witnesses and outages, the earlier finds, and the last outside test.
+- [review-of-changed-checks-0.4](results/review-of-changed-checks-0.4.md): A review of the tests and checks that were changed for 0.4.
 - [review-of-changed-checks](results/review-of-changed-checks.md): A review of the tests and checks that were changed for 0.3.
 - [outside-test-rings](results/outside-test-rings.md): An outside test of rings, takeovers and privacy.
 - [outside-test-account-features](results/outside-test-account-features.md): An outside test of missed calls, contact requests and call controls.

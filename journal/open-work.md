@@ -44,7 +44,7 @@ The crashes, the upgrade, the revocations, the leaks, the lost data, the order o
 - Not seen to fail without their fix: `LoginSkewTest`, `LateHashCache`, `LateRetirementTest`, `ShortLeaseTest`, `TakeoverNoticeSizeTest`, the test of a plain `up`, and those of the choice of a trunk, late RTP, the quarantine and eight further SIP fixes.
 - Without a test: the replica's check of a reply's size, the gateway's new date after a suspension, the reset of `granted_blocks_`, and two cases of erasure.
 - The gateway now sends frames in silence, so an outside script that counts frames no longer proves audio.
-- A review of the changed checks follows.
+- [A review](results/review-of-changed-checks-0.4.md) has each changed check. Two are looser: the audit accepts `login_order_unknown` for logins under 1 s apart, or more under injected delays, and half of a `suspend`'s hosts keep their datagrams. One token test no longer reaches its voided-token check.
 
 ### Leads
 

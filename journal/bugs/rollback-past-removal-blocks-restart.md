@@ -19,3 +19,6 @@ Recording the smaller count whatever the target, as the tester suggested, helps 
 `test_machine_rolled_back_to_before_a_removal_shortens_its_addresses`, which fails with 0.3.
 
 **Cost.** An `add-replicas` that was interrupted after a minority is undone there after a minute. It had to be repeated anyway.
+
+**A race that remained.** The end-to-end test failed once in CI, after ten passes. The two current replicas heard the rolled-back one before they had inspected their own disks. Its configuration was then the newest that they knew,
+so they added its two addresses, and no majority had the short list any more. A replica now adds addresses only after that inspection (`MissingAddressTest`). By reading, one whose disk is empty can still take them, if it reaches no current replica.

@@ -9,6 +9,7 @@
 #include "config/values.hpp"
 #include "crypto/secure_random.hpp"
 #include "crypto/user_name.hpp"
+#include "protocol/directory/command_age.hpp"
 #include "runtime/clock.hpp"
 #include "runtime/files.hpp"
 
@@ -17,8 +18,6 @@ namespace {
 
 constexpr Duration status_poll_interval = 20ms;
 constexpr Duration retry_delay_min = 200ms;
-/// A command of this age precedes every login.
-constexpr Duration command_age_max = std::chrono::years(30);
 
 std::optional<Error> create_and_sign_in(Client& client, const Account& account,
                                         const AutomaticSignIn& sign_in,
@@ -82,8 +81,9 @@ void generate_account_file(const std::filesystem::path& path, std::string_view u
 }
 
 std::optional<Error> AutomaticSignIn::try_sign_in(Client& client, const Account& account) const {
-  client.runner_->backdate_sign_ins(
-      marker_ != nullptr && marker_->is_set() ? command_time_ - command_age_max : command_time_);
+  client.runner_->backdate_sign_ins(marker_ != nullptr && marker_->is_set()
+                                        ? command_time_ - directory::yielding_age_offset
+                                        : command_time_);
   return client.sign_in(account.user, account.password).error;
 }
 

@@ -9,6 +9,7 @@
 #include "directory/core/key_renewal.hpp"
 #include "directory/core/list_pages.hpp"
 #include "directory/core/login_order.hpp"
+#include "protocol/directory/command_age.hpp"
 
 namespace cedarline::directory {
 namespace {
@@ -370,10 +371,14 @@ void SignInService::answer_challenge_request(TimePoint now, const PendingAccount
     stored = {login->date, context_.state.get_clock().find_missed_time(login->date.era),
               login->date_error_ms * 1ms};
   }
+  proto::ChallengeRequest request = pending.challenge_request;
+  if (!stored) {
+    request.set_command_age_ms(request.command_age_ms() % (yielding_age_offset / 1ms));
+  }
   const Duration hold_time = now - pending.arrival_time;
-  const auto date = date_command({exact_now->era, exact_now->time - hold_time},
-                                 std::min(hold_time, context_.proposer.get_clock_skew_max()),
-                                 pending.challenge_request, stored);
+  const auto date =
+      date_command({exact_now->era, exact_now->time - hold_time},
+                   std::min(hold_time, context_.proposer.get_clock_skew_max()), request, stored);
   if (!date) {
     context_.sender.send_failure(pending.requester, {date.error()});
     return;

@@ -254,6 +254,11 @@ std::optional<MembershipStep> plan_promotion_step(const Membership& membership,
 }
 
 std::vector<std::string> list_missing_peer_addresses(const ClusterView& view) {
+  // Until the own disk is inspected, a rolled-back one's configuration can look like the newest.
+  if (const MemberStatus& own = view.get_own_status().member();
+      !own.has_offer() && !own.has_generation()) {
+    return {};
+  }
   const ReplicaSet participants(find_newest_configuration(view).participants());
   if ((participants >> view.get_replica_count()).none()) {
     return {};

@@ -4,6 +4,7 @@
 #include "directory/core/log_clock.hpp"
 #include "directory/core/login_order.hpp"
 #include "directory/core/login_times.hpp"
+#include "protocol/directory/command_age.hpp"
 #include "support/directory_world.hpp"
 
 namespace cedarline::test {
@@ -389,6 +390,20 @@ TEST_F(LoginOrderTest, BackdatedCommandReplacesALoginOfItsOwnInstallation) {
   older.restart_process();
   older.get_context().sign_in_time_max = command_time;
   EXPECT_FALSE(older.run_command(sign_in).error);
+}
+
+TEST_F(LoginOrderTest, YieldingCommandIsStoredWithItsTrueDate) {
+  ASSERT_FALSE(newer.run_command(sign_in).error);
+  network.run_for(10s);
+  cut_off_device(older);
+  older.start_command(sign_in);
+  network.run_for(10s);
+  newer.session_record.reset();
+  newer.restart_process();
+  newer.get_context().sign_in_time_max = network.now - directory::yielding_age_offset;
+  ASSERT_FALSE(newer.run_command(sign_in).error);
+  network.filter = nullptr;
+  expect_newer_login_wins();
 }
 
 // The older login's first challenge waits for the log for longer than the two logins are apart.

@@ -8,6 +8,23 @@
 namespace cedarline::directory::recovery {
 namespace {
 
+TEST(MissingAddressTest, AreTakenOnlyFromAConfigurationThatIsNewerThanTheOwnDisk) {
+  ClusterView view;
+  view.statuses.resize(3);
+  MemberStatus& own = *view.statuses[0].emplace().mutable_member();
+  ReplicaStatus& other = view.statuses[2].emplace();
+  for (const char* address : {"a", "b", "c", "d", "e"}) {
+    other.add_peer_addresses(address);
+  }
+  *other.mutable_member()->mutable_generation()->mutable_configuration() =
+      make_full_configuration(2, 5);
+  EXPECT_TRUE(list_missing_peer_addresses(view).empty());
+  *own.mutable_generation()->mutable_configuration() = make_full_configuration(3, 3);
+  EXPECT_TRUE(list_missing_peer_addresses(view).empty());
+  *own.mutable_generation()->mutable_configuration() = make_full_configuration(1, 3);
+  EXPECT_EQ(list_missing_peer_addresses(view), (std::vector<std::string>{"d", "e"}));
+}
+
 class ReconfigurationRulesTest : public testing::Test {
  protected:
   ReconfigurationRulesTest() {

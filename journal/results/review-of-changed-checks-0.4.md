@@ -1,0 +1,54 @@
+# Review of the changed checks of 0.4
+
+The reviewer is a model that wrote none of the changes. It read every removed or changed line from ff8d915e to eb7b6137 in the existing files of `tests`, `tools`, `models`, `src/harness` and the build,
+and in the promises, the limits and the known issues. It built and ran nothing. No file of `scenarios` changed, and no test file was deleted. Changes that are not listed only add assertions, or follow a signature.
+
+## Looser
+
+| Check | Change | Verdict |
+|---|---|---|
+| The audit's rule for `login_order_unknown` | It needed a loss of all clocks. Logins under 1 s apart now excuse it too, and so did any `delay_packets` within 5 s | **Still looser.** 3db37309 narrowed the 5 s to 1 s plus four times the fault's delay, on any route. Within that, a refusal of the newer login used to fail. Under 1 s, `superseded` was accepted before |
+| `suspend`, in scenarios, mutants and random schedules | A frozen host lost all datagrams. Then it got up to 256 at its resume, such as a takeover notice | **Mostly restored** by 3db37309: hosts with an even index lose them again. Both faults occur, the earlier one on half as many hosts |
+| Limit: calls without the directory | 19 of 31 witnesses after 6 to 7 minutes, not 13 | **Weaker, and stated.** It is the cost of [short leases](../decisions/short-leases.md) |
+| Limit: a history's epochs | After 4 million logins an account is refused. Its epochs used to repeat | A refusal replaces a wrong answer. Stated since 3db37309, with the list versions that can still repeat |
+| Promise: the newest login wins | Its text allowed any two logins within 250 ms to resolve either way | **Restored** by 3db37309: the lesser of 250 ms and the round trips. Within the round trips, the newer [can now be refused](../decisions/login-intervals.md#cost) |
+
+## As strict, or stricter
+
+| Check | Change | Verdict |
+|---|---|---|
+| `test_media_is_exchanged_only_with_the_phone` | It listens for a refused tone, and counts no frames | As strict for late, repeated and foreign packets, by [the recorded runs](../bugs/silence-suppression-reveals-speech.md). It no longer shows that a malformed datagram yields no frame; unit tests cover the parser |
+| `InboundTranscoderTest` | Counts decoded frames | Same counts and sizes |
+| `RtpPortPoolTest` | Short calls confirm their end | Same assertions. A new test has the unconfirmed end |
+| Six tests of a resumed copy | Expect `stale_state`, not `superseded` | As strict, with the same deadlines |
+| `RevocationStopsASignInWhoseTokenHasBeenAccepted` | Expects `superseded`, not `invalid_token` | Same refusal. **The date now refuses first, so this test no longer reaches the check of the voided token** |
+| `SignInThatWasGivenBeforeItIsRefused` | An operator's sign-out must refuse it too | Stricter |
+| `RetiredKeyFileAndARecordedResumeDoNotRenewADevice` | Uses the record's nonce, not 0 | As strict: the request still succeeds with the right key |
+| `NextHistoryStartsAboveAllLoginsOfOneStep` | Runs the log rules of 0.3 | Same assertions. Two other tests run the present rules at the limit |
+| `WitnessChainTest` | The fixture moved to a header, and gives each peer a location | Same assertions |
+| `test_devices_resume_without_a_password` | Adds 0.3 | Same epochs for the earlier archives, which are unchanged |
+| `create_upgrade_fixture.py` | Resizes from 3 to 5, not from 1 to 3 | Affects only the new archives |
+| Mutant `disjoint_quorums` | Follows the changed line | The same fault |
+| `handovers.pml`, `records.pml` | A roster that another history has retired may prove the handover | Follows the product. The safety properties, the failing variants and the goals all remain |
+| `restores.pml`, `resizing.pml` | New configurations and variants | Stricter |
+| `_GLIBCXX_ASSERTIONS` | Moved from two presets to every build | Stricter |
+| `Makefile` | Hostile schedules run with the simulations | Nothing is dropped |
+
+## Removed expected failures and known issues
+
+| Issue | Verdict |
+|---|---|
+| A busy call is listed as `no_answer` | Fixed. The test's body is unchanged |
+| A caller is killed during its dial | Fixed, with the same body. A lost state directory is not, and is listed again |
+| A permit shows an invisible user's session | Fixed in the directory, with the same body. Witnesses and the index group are listed |
+| Epochs repeat after 4 million logins | Fixed, with the same body |
+| Eleven witnesses vanish | Fixed, with the same body. Seventeen are a new expected failure |
+| A `restore` of a majority is undone | Fixed. The unit test sets `may_miss_completion` itself, but two end-to-end tests run the command |
+| A lagging replica refuses the newer login | No longer `superseded`, but still refused, with `login_order_unknown`. A stated limit |
+| A later account keeps display names | Fixed, with a test |
+| An old SIP phone is heard in a later call | Fixed, with tests, unless a quarantined port must be reused. That is listed again |
+| A snapshot dials after a password change | Narrowed. The rest is a known issue, with an expected failure |
+
+## Not checked
+
+New test files, and whether any test fails without its fix. Several new known issues have no test, and say so.
