@@ -9,6 +9,10 @@ namespace {
 constexpr std::uint16_t sequence_gap_max = 3000;
 /// Half a second. A stream that has moved ends sooner.
 constexpr int retired_packet_count_max = 25;
+/// A retired stream that lasts for this many packets is the other end's own.
+constexpr int established_packet_count = 75;
+/// A new stream replaces such a stream once it has sent this many packets alone.
+constexpr int competing_packet_count_max = 25;
 
 bool is_continuation(const RtpSource& earlier, const RtpSource& later) {
   const auto gap = static_cast<std::uint16_t>(later.sequence - earlier.sequence);
@@ -55,12 +59,17 @@ bool RtpSourceSelector::accept_packet(const RtpSource& source) {
     if (is_retired && (selected_ || ++retired_packet_count_ < retired_packet_count_max)) {
       return is_retired_source_accepted_ && !selected_;
     }
-    if (!is_stated && selected_ && !is_replaceable_ && !is_continuation(*selected_, source)) {
+    if (!is_stated && selected_ && !is_replaceable_ && !is_continuation(*selected_, source) &&
+        (selected_->address != retired_address_ ||
+         ++competing_packet_count_ < competing_packet_count_max)) {
       return false;
     }
+  } else if (is_retired && retired_packet_count_ < established_packet_count) {
+    ++retired_packet_count_;
   }
   selected_ = source;
-  is_replaceable_ = is_retired;
+  is_replaceable_ = is_retired && retired_packet_count_ < established_packet_count;
+  competing_packet_count_ = 0;
   return true;
 }
 

@@ -45,13 +45,15 @@ class RtpSourceSelector {
   Address stated_address_;
   std::uint32_t host_ip_ = 0;
   std::optional<RtpSource> selected_;
-  /// The selected source has sent nothing since the latest description, or is the retired one.
+  /// The selected source has sent nothing since the latest description, or was just retired.
   bool is_replaceable_ = false;
   /// The source that was selected when the stated address last changed.
   std::optional<Address> retired_address_;
   /// It was not the port that its end received on, so it may also send for the new address.
   bool is_retired_source_accepted_ = false;
   int retired_packet_count_ = 0;
+  /// Of other streams, since the last packet of a retired source that is selected again.
+  int competing_packet_count_ = 0;
   std::vector<RtpSource> excluded_sources_;
 };
 

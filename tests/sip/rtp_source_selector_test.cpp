@@ -99,6 +99,25 @@ TEST_F(RtpSourceSelectorTest, RetiredStreamThatContinuesAloneIsSelectedUntilANew
   }
 }
 
+TEST_F(RtpSourceSelectorTest, RetiredStreamThatLastsIsReplacedOnlyAfterItHasStopped) {
+  describe_address(private_ip, 4000);
+  EXPECT_TRUE(send_packet(50, 7, 0));
+  describe_address(private_ip, 4002);
+  for (std::uint16_t sequence = 1; sequence <= 75; ++sequence) {
+    send_packet(50, 7, sequence);
+  }
+  for (std::uint16_t sequence = 76; sequence <= 200; ++sequence) {
+    ASSERT_FALSE(send_packet(51, 8, sequence));
+    ASSERT_TRUE(send_packet(50, 7, sequence));
+  }
+  for (std::uint16_t sequence = 201; sequence < 225; ++sequence) {
+    EXPECT_FALSE(send_packet(51, 8, sequence));
+  }
+  EXPECT_THAT(selector.list_destination_ports(), ElementsAre(50));
+  EXPECT_TRUE(send_packet(51, 8, 225));
+  EXPECT_THAT(selector.list_destination_ports(), ElementsAre(51));
+}
+
 TEST_F(RtpSourceSelectorTest, TrunkReceivesOnlyOnItsStatedPort) {
   selector = RtpSourceSelector(/*is_trunk=*/true);
   for (const std::uint16_t port : {4000, 4002}) {
