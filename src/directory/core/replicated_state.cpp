@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "crypto/user_name.hpp"
+#include "directory/core/restored_session.hpp"
 #include "directory/core/store_format.hpp"
 #include "protocol/directory/inbox.hpp"
 
@@ -403,8 +404,9 @@ void ReplicatedState::apply_command(TimePoint now, const proto::Command& command
 void ReplicatedState::apply_session_command(TimePoint now, UserId user,
                                             const proto::Command& command) {
   const SessionRow* stored = sessions_.find_row(user);
-  if (stored == nullptr || (!is_current_session(*stored, command.session_id()) &&
-                            !stored->awaits_resume(command.owner_id(), Epoch{command.epoch()}))) {
+  if (stored == nullptr ||
+      (!is_current_session(*stored, command.session_id()) &&
+       !is_restored_session_served(*this, *stored, command.owner_id(), Epoch{command.epoch()}))) {
     return;
   }
   SessionRow row = *stored;
@@ -582,13 +584,16 @@ void ReplicatedState::apply_chosen_presence(SessionRow& row, const proto::Comman
   }
   proto::AccountAttributes& attributes = account->attributes;
   const std::uint32_t process_counter = get_process_counter(Epoch{command.epoch()});
-  if (attributes.presence_epoch() == row.epoch &&
+  // The expiry of a certificate has raised `row.epoch` past the login that makes the choice.
+  const std::uint32_t login_epoch =
+      replacements_.has_user(row.user) ? get_login_epoch(row.get_epoch()) : row.epoch;
+  if (attributes.presence_epoch() == login_epoch &&
       attributes.presence_process_counter() == process_counter &&
       attributes.presence_sequence() >= command.sequence()) {
     return;
   }
   attributes.set_chosen_presence(command.chosen_presence());
-  attributes.set_presence_epoch(row.epoch);
+  attributes.set_presence_epoch(login_epoch);
   attributes.set_presence_process_counter(process_counter);
   attributes.set_presence_sequence(command.sequence());
   const InvisibilityVersion version{command.invisibility_version()};

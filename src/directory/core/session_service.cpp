@@ -6,6 +6,7 @@
 #include "directory/core/contact_queries.hpp"
 #include "directory/core/inbox_requests.hpp"
 #include "directory/core/list_pages.hpp"
+#include "directory/core/restored_session.hpp"
 #include "directory/core/revocation.hpp"
 
 namespace cedarline::directory {
@@ -100,7 +101,8 @@ bool SessionService::is_session_accepted(const PendingSessionRequest& pending) c
   const SessionRow* row = context_.state.get_sessions().find_row(pending.session.user);
   return row != nullptr &&
          (context_.state.is_current_session(*row, pending.session.id) ||
-          row->awaits_resume(pending.restored_owner_id, Epoch{pending.request.epoch()}));
+          is_restored_session_served(context_.state, *row, pending.restored_owner_id,
+                                     Epoch{pending.request.epoch()}));
 }
 
 // The log would ignore the command of an ended session, whose requests can be replayed for good.
@@ -133,7 +135,8 @@ bool SessionService::try_answer_report_early(TimePoint now, const PendingSession
   const SessionRow* row = context_.state.get_sessions().find_row(pending.session.user);
   if (row == nullptr || context_.state.get_suspension().is_suspended ||
       (!context_.state.is_current_session(*row, pending.session.id) &&
-       !row->awaits_resume(pending.restored_owner_id, Epoch{pending.request.epoch()}))) {
+       !is_restored_session_served(context_.state, *row, pending.restored_owner_id,
+                                   Epoch{pending.request.epoch()}))) {
     return false;
   }
   context_.state.get_pool().abbreviate_report(context_.sampling_random, row->user, report);
@@ -198,10 +201,8 @@ bool SessionService::try_admit_write(TimePoint now, PendingSessionRequest& pendi
 
 // Presence has its own budget, so its changes do not delay those of the lists.
 bool SessionService::try_admit_presence(TimePoint now, PendingSessionRequest& pending) {
+  pending.is_write_withheld = !is_session_accepted(pending);
   const auto lock = context_.state.lock_for_reading();
-  const SessionRow* row = context_.state.get_sessions().find_row(pending.session.user);
-  pending.is_write_withheld =
-      row == nullptr || !context_.state.is_current_session(*row, pending.session.id);
   return pending.is_write_withheld ||
          try_charge_write(now, pending, ~to_underlying(pending.session.user));
 }
@@ -465,8 +466,9 @@ void SessionService::answer_restored_request(TimePoint now, const PendingSession
   const Epoch epoch{pending.request.epoch()};
   if (row.owner_id != pending.restored_owner_id) {
     context_.sender.send_failure(pending.requester, context_.state.get_ownership_error(row));
-  } else if (row.awaits_resume(pending.restored_owner_id, epoch) ||
-             (row.session_id == pending.session.id && row.get_epoch() == epoch)) {
+  } else if (is_restored_session_served(context_.state, row, pending.restored_owner_id, epoch) ||
+             (context_.state.is_current_session(row, pending.session.id) &&
+              row.get_epoch() == epoch)) {
     // A permit counts only if the log has recorded it.
     if (!pending.is_write_withheld) {
       send_outcome(pending, evaluate_request(now, pending, row));

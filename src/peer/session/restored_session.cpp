@@ -133,6 +133,10 @@ void Session::handle_witnessed_takeover(TimePoint now) {
 void Session::continue_restored_session(TimePoint now, const directory::SignInGrant& grant) {
   const bool was_reported = is_session_reported();
   const bool has_new_keys = grant.key_id != active_->key_id;
+  if (grant.session.id != active_->credential.id) {
+    // The callbacks of send_unstored_presence stop with their credential.
+    active_->is_storing_presence = false;
+  }
   static_cast<SessionCredentials&>(*active_) = {grant.session, grant.key_id,
                                                 device_store_.get_record().token_nonce};
   active_->info = describe_grant(grant, active_->info.ticket);
@@ -285,6 +289,14 @@ void Session::extend_certificate(TimePoint now) {
                  if (response && response->needs_replacement()) {
                    require_replacement();
                    expedite_resume(now);
+                   // Only the grant shows whether a choice from the state directory is outdated,
+                   // so the first one that is stored without it must reveal nothing.
+                   if (active_ && !has_grant() && is_resume_postponed() &&
+                       !active_->is_storing_presence &&
+                       (active_->unstored_presence == Presence::invisible ||
+                        active_->presence_sequence > 0)) {
+                     send_unstored_presence(now);
+                   }
                  } else if (response && was_settled && sequence == active_->write_sequence) {
                    active_->may_need_replacement = false;
                  }

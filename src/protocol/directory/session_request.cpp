@@ -50,7 +50,9 @@ bool is_served_before_grant(const Request& request) {
   return request.has_get_permit() || request.has_get_location() || request.has_get_supernodes() ||
          request.has_report_role() || request.has_validate_session() || request.has_get_access() ||
          request.has_sign_out() || request.has_report_missed_calls() ||
-         request.has_extend_certificate();
+         request.has_extend_certificate() ||
+         // A call can postpone the resume for its whole duration.
+         request.has_store_presence();
 }
 
 std::size_t get_reply_size_max(const Request& request) {

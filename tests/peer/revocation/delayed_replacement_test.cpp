@@ -1,5 +1,8 @@
 // A device whose replacement an outage has delayed makes its calls through witnesses.
+#include "directory/core/session_table.hpp"
+#include "protocol/directory/replacement.hpp"
 #include "revocation_world.hpp"
+#include "wire/datagram.hpp"
 
 namespace cedarline::test {
 namespace {
@@ -36,6 +39,21 @@ class DelayedReplacementTest : public RevocationWorld {
     network.run_for(1s);
   }
 
+  void postpone_resume() {
+    restart_peer(*ann_);
+    network.run_for(20s);
+    connect_call(*bob_, *ann_, "ann");
+    network.run_for(reply_deadline);
+    ann_->events.clear();
+    cluster.restart_replicas();
+    network.run_for(20s);
+  }
+
+  directory::SessionRow read_session_row() {
+    return *directory::SessionTable(cluster.replicas.back().store)
+                .find_row(crypto::derive_user_id("ann"));
+  }
+
   void end_call() {
     ASSERT_EQ(get_outcome(ann_->run_command({.kind = hang_up, .call_id = call_id_})), ok);
   }
@@ -67,6 +85,34 @@ TEST_F(DelayedReplacementTest, CallOfARestartedDeviceOutlastsTheReturnOfTheDirec
   end_call();
   network.run_for(reply_deadline);
   EXPECT_EQ(get_login_epoch(ann_->get_status().epoch), 2);
+}
+
+TEST_F(DelayedReplacementTest, CallOfARestartedDeviceOutlastsTheExpiry) {
+  postpone_resume();
+  network.filter = [this](const Packet& packet) {
+    return !cluster.is_replica(packet.destination.address) ||
+           (packet.source != ann_->host.address &&
+            wire::parse_header(packet.datagram)->family != wire::Family::tunnel);
+  };
+  network.run_for(directory::replacement_timeout + 2s);
+  ASSERT_EQ(read_session_row().session_id, 0);
+  network.filter = nullptr;
+  network.run_for(2min);
+  ASSERT_EQ(ann_->count_events(EventKind::call_ended), 0);
+  end_call();
+  network.run_for(reply_deadline);
+  EXPECT_GT(get_login_epoch(ann_->get_status().epoch), 1);
+  EXPECT_EQ(ann_->count_events(EventKind::superseded), 0);
+}
+
+TEST_F(DelayedReplacementTest, InvisibilityIsStoredWhileTheResumeIsPostponed) {
+  postpone_resume();
+  for (const Presence presence : {Presence::invisible, Presence::away}) {
+    ASSERT_EQ(get_outcome(ann_->run_command({.kind = set_presence, .presence = presence})), ok);
+    network.run_for(10s);
+    EXPECT_EQ(read_session_row().chosen_presence, to_underlying(presence));
+  }
+  EXPECT_EQ(ann_->count_events(EventKind::call_ended), 0);
 }
 
 TEST_F(DelayedReplacementTest, RestartedDeviceReplacesItsCertificateBeforeItExpires) {

@@ -119,6 +119,19 @@ TEST_F(PasswordChangeTest, SessionOfAnExpiredCertificateKeepsItsAccountCommands)
   expect_call_to_last_and_replacement_to_follow();
 }
 
+TEST_F(PasswordChangeTest, InvisibilityEndsNoCallOfAnExpiredCertificate) {
+  change_password_during_call();
+  cut_ann_off_from_directory();
+  network.run_for(replacement_timeout + 2s);
+  ASSERT_EQ(get_stored_login_epoch(), 2);
+  network.filter = nullptr;
+  ASSERT_EQ(get_outcome(ann_->run_command({.kind = set_presence, .presence = Presence::invisible})),
+            ok);
+  network.run_for(3min);
+  EXPECT_EQ(ann_->count_events(EventKind::call_ended) + bob_->count_events(EventKind::call_ended),
+            0);
+}
+
 TEST_F(PasswordChangeTest, OperatorsSignOutEndsTheSessionOfAnExpiredCertificate) {
   change_password_during_call();
   cut_ann_off_from_directory();
