@@ -4,7 +4,13 @@ What the known issues do not show: what was not run, what got worse, and what mu
 
 ## State of 0.4
 
-The crashes, the upgrade, the revocations, the leaks, the lost data, the order of logins and the blocked sign-ins that outside testers found in 0.3 are fixed, except as listed here.
+The crashes, the upgrade, the revocations, the leaks, the lost data, the order of logins and the blocked sign-ins that outside testers found in 0.3 are fixed, except as listed here. All 53 of those scripts
+held on real processes: two on early code, and 51 on 3db37309, which five fixes followed. The scripts of earlier versions were rerun only in part.
+
+Three testers had an hour each with 0.3, and found 24 bugs. Four more had 30 minutes each with the fixes, and found 24, most of them regressions or gaps of those fixes. No tester has tried the commits after 36f67c99, and the last
+one still found five bugs, so the replacement after a password change and the gateway's choice of a media source probably have more.
+
+**Not run:** `real-morning` and `shared-patch` on real processes.
 
 ### Partly fixed or open
 
@@ -21,7 +27,8 @@ The crashes, the upgrade, the revocations, the leaks, the lost data, the order o
 | Missed calls | Lost with the caller's state directory, or if both ends are killed |
 | [Lost witnesses](decisions/short-leases.md) | 11 to 16 block password sign-ins for about 8 minutes. 17 or more, or a `restore` that cannot prove the last roster, still block them for 3 h 35 min |
 | [A restore beside a depleted roster](bugs/restore-waits-for-blocked-predecessor.md) | It waits 8 minutes, while `status` says 214. The tester's script allows 60 s, and still fails |
-| A second upgrade after a downgrade to 0.2 | Devices resume, but password sign-ins wait |
+| A second upgrade after a downgrade to 0.2 | Devices resume, but password sign-ins wait. After an earlier `restore` under 0.3 the replicas stay fenced, and the manual's remedy was not run |
+| [A stray RTP stream](bugs/stray-packet-takes-call-after-reinvite.md) | It can take a call for 1.5 s after a re-INVITE with a new address, or from a phone that then sends nothing for 0.5 s |
 | Mixed versions | [Clients of 0.3 stop ringing](bugs/previous-release-stops-ringing-after-short-lease.md) after 7 minutes of an outage, and are not rung by invisible strangers. A directory of 0.3 confirms no sign-out, and a client is locked out after 32. The changelog has the order; no test |
 
 **To decide:** the wire version is still 3, because every change is additive. Raising it would turn the last row into `upgrade_required`, and end all clients of 0.3. The programs and the library's soname still say 0.3.
@@ -39,7 +46,7 @@ The crashes, the upgrade, the revocations, the leaks, the lost data, the order o
 ### Not measured or not checked
 
 - The CPU cost of `_GLIBCXX_ASSERTIONS` in the programs, of the further lookups in each directory request, and of the gateway's constant frames. The manual's figures are those of 0.3.
-- No spin model covers the ring after a clock step, the certificate's expiry, the dated operator's sign-out, the admin keys' majority, or the late quorum in a handover.
+- No spin model covers the ring after a clock step, the certificate's expiry, the dated operator's sign-out, the admin keys' majority, the late quorum in a handover, a restored session after an expiry, or `sign-network` after a downgrade.
 - CI opens archives that 0.2 and 0.3 wrote under load, and does not run those programs. 0.2 allows five replicas, so its archives have 3 and 5. A tester ran 14 live upgrades under load, without a loss.
 - Not seen to fail without their fix: `LoginSkewTest`, `LateHashCache`, `LateRetirementTest`, `ShortLeaseTest`, `TakeoverNoticeSizeTest`, the test of a plain `up`, and those of the choice of a trunk, late RTP, the quarantine and eight further SIP fixes.
 - Without a test: the replica's check of a reply's size, the gateway's new date after a suspension, the reset of `granted_blocks_`, and two cases of erasure.
