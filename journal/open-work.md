@@ -7,8 +7,8 @@ What the known issues do not show: what was not run, what got worse, and what mu
 The crashes, the upgrade, the revocations, the leaks, the lost data, the order of logins and the blocked sign-ins that outside testers found in 0.3 are fixed, except as listed here. All 53 of those scripts
 held on real processes: two on early code, and 51 on 3db37309, which five fixes followed. The scripts of earlier versions were rerun only in part.
 
-Three testers had an hour each with 0.3, and found 24 bugs. Four more had 30 minutes each with the fixes, and found 24, most of them regressions or gaps of those fixes. No tester has tried the commits after 36f67c99, and the last
-one still found five bugs, so the replacement after a password change and the gateway's choice of a media source probably have more.
+Three testers had an hour each with 0.3, and found 24 bugs. Four more had 30 minutes each with the fixes, and found 28, most of them regressions or gaps of those fixes. No tester has tried the commits after 36f67c99, and the last
+one still found eight bugs, of which three are open: [a missed notice](bugs/expired-party-misses-takeover.md), [a previous handset](bugs/reused-port-accepts-previous-handset.md) and [a misdated call](bugs/clock-step-drops-queued-missed-call.md). So the replacement after a password change and the gateway's choice of a media source probably have more.
 
 **Not run:** `real-morning` and `shared-patch` on real processes.
 
@@ -64,6 +64,7 @@ Seen once, or only read:
 - A token without `iat` is refused for a day after a `restore`. Peers that return to 0.3 exit, which can block takeovers.
 - A switch of users can hold back `ringing` and the replies of call controls for 4.5 s.
 - A dead SIP phone is listed as `no_answer`, not `offline`. An `answer` that `sign_out` follows at once is listed as missed. On a terminal, `hang_up` after a refused dial misses the live call.
+- By reading, a key renewal ignores sessions with an expired certificate, and witnesses do not protect their `invisible`. A `sign_in` from before a suspension is granted after the reinstatement.
 - `CEDARLINE_PROXY` breaks `up`. Password hashes that have timed out keep a core busy.
 
 ## Carried over from 0.3
