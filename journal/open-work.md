@@ -10,7 +10,7 @@ held on real processes: two on early code, and 51 on 3db37309, which five fixes 
 Three testers had an hour each with 0.3, and found 24 bugs. Four more had 30 minutes each with the fixes, and found 28, most of them regressions or gaps of those fixes. No tester has tried the commits after 36f67c99, and the last
 one still found eight bugs, of which three are open: [a missed notice](bugs/expired-party-misses-takeover.md), [a previous handset](bugs/reused-port-accepts-previous-handset.md) and [a misdated call](bugs/clock-step-drops-queued-missed-call.md). So the replacement after a password change and the gateway's choice of a media source probably have more.
 
-**Not run:** `real-morning` and `shared-patch` on real processes.
+**Not run:** `real-morning` and `shared-patch` on real processes. Simulated with seed 8101 on b01adacd, they broke no promise, and failed 0 of 2,709 and 0 of 4,569 calls. `real-morning` still misses its time to callable (3.49 s), audio gap (1.75 s) and amplification (1.56).
 
 ### Partly fixed or open
 

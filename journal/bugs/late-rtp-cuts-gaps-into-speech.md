@@ -9,3 +9,5 @@
 **Cost.** At least 40 ms of delay from SIP to Cedarline.
 
 **Test.** `InboundTranscoderTest.RecurringStallsCauseNoGapOnceTheBufferHasAdapted`.
+
+The sanitizers then found that `plc_fillin` of SpanDSP 0.0.6 rotates its history by an overlapping `memcpy`. The transcoder now rotates it first.

@@ -96,7 +96,11 @@ Bytes InboundTranscoder::produce_frame() {
   } else {
     ++concealed_frame_count_;
     if (g711_concealer_) {
-      plc_fillin(&g711_concealer_->state, samples.data(), frame_size);
+      // SpanDSP would rotate its ring buffer by a memcpy of overlapping ranges.
+      plc_state_t& state = g711_concealer_->state;
+      std::ranges::rotate(state.history, state.history + state.buf_ptr);
+      state.buf_ptr = 0;
+      plc_fillin(&state, samples.data(), frame_size);
     } else if (opus_decode(opus_decoder_.get(), nullptr, 0, samples.data(), frame_size,
                            /*decode_fec=*/0) != frame_size) {
       samples.fill(0);
