@@ -75,10 +75,12 @@ NetworkUpdater::NetworkUpdater(overlay::Context& context,
 
 void NetworkUpdater::handle_change(TimePoint now, overlay::Change change) {
   using enum overlay::Change;
+  // The session handles `started` first, and may already have broadcast `signed_in` from there.
+  const bool has_started_without_session = change == started && directory_.get_session() == nullptr;
   if (change == signed_in) {
     poll_time_ = no_deadline;
     poll_attempt_count_ = 0;
-  } else if ((change == started || change == signed_out || change == superseded) &&
+  } else if ((has_started_without_session || change == signed_out || change == superseded) &&
              network_.signing_key != crypto::PublicKey{}) {
     poll_replica_index_ = context_.random.draw_below(network_.replicas.size());
     schedule_poll(now);

@@ -2,6 +2,7 @@
 
 #include "link/messages.hpp"
 #include "protocol/directory/envelope.hpp"
+#include "protocol/directory/network_request.hpp"
 #include "protocol/network/signed_network.hpp"
 #include "support/whole_peer.hpp"
 
@@ -482,6 +483,28 @@ TEST_F(NetworkUpdateTest, PeerWithoutASessionSendsAtMostThreeDatagramsAMinute) {
   };
   network_.run_for(10min);
   EXPECT_LE(datagram_count, 30);
+}
+
+TEST_F(NetworkUpdateTest, RestartedPeerWithASessionDoesNotPoll) {
+  WholePeer& peer = add_user("ann");
+  int poll_count = 0;
+  network_.filter = [&](const Packet& packet) {
+    const auto request = directory::parse_network_datagram(directory::DatagramType::network_request,
+                                                           packet.datagram);
+    poll_count += packet.source == peer.host.address && request ? 1 : 0;
+    return true;
+  };
+  for (const Duration write_duration : {0ms, 5ms}) {
+    peer.write_duration = write_duration;
+    peer.kill_process();
+    peer.start_process();
+    network_.run_for(3min);
+    EXPECT_TRUE(peer.get_status().is_signed_in);
+    EXPECT_EQ(poll_count, 0);
+  }
+  ASSERT_FALSE(peer.run_command({sign_out}).error);
+  network_.run_for(step_interval);
+  EXPECT_GT(poll_count, 0);
 }
 
 TEST_F(NetworkUpdateTest, ReplicaListGrowsAndShrinksUnderLoad) {
