@@ -1,9 +1,9 @@
-# A stranger's call rings after `invisible` was acknowledged
+# A stranger's call rang after `invisible` was acknowledged
 
-**Found by** an outside tester, a model. A paused directory delays the permit of a stranger's call. The callee chooses `invisible` meanwhile, and rings 1.5 s after that reply.
+**Found by** an outside tester, a model. A paused directory delays the permit of a stranger's call. The callee chooses `invisible` meanwhile, and rang 1.5 s after that reply.
 
-**Cause.** Only `CallManager::accept_invite` screens a caller. `IncomingCall` does not screen it again before the ring.
+**Cause.** Only `CallManager::accept_invite` screened a caller.
 
-**Fix.** Not fixed yet, and no fix has been tried.
+**Fix.** `IncomingCall` screens it at each step of the setup. A caller that no longer passes gets no ring, no `busy` and no address, and its dial times out. The setup is not ended at once, because a contact with a reused name passes after the directory's confirmation.
 
-**Test.** `PeerKnownIssueTest.ExpectedFailureInvisibleEndsTheSetupOfAStrangersCall` is expected to fail.
+**Tests.** `InvisibilityTest.StrangersCallInSetupDoesNotRing`, and `MutualContactsCallInSetupRings` as its control.

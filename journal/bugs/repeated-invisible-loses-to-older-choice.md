@@ -1,9 +1,13 @@
-# A repeated `invisible` loses to another device's older choice
+# A repeated `invisible` lost to another device's older choice
 
-**Found by** an outside tester, a model. A laptop without a network chooses `online`, and is switched off. The phone signs in, and chooses `invisible`, which the account already has. The laptop then signs in, and starts online.
+**Found by** an outside tester, a model. A laptop without a network chooses `online`, and is switched off. The phone signs in, and chooses `invisible`, which the account already has. The laptop then signed in, and started online.
 
-**Cause.** A choice that equals the current value is never sent (`PresenceClient::choose_session_presence`, `ChosenPresence::flush_commands`). So the account keeps an old `presence_epoch`, and the laptop's is higher.
+**Cause.** A choice that equalled the current value was never sent. So the account kept an old `presence_epoch`, and the laptop's was higher.
 
-**Fix.** Not fixed yet, and no fix has been tried.
+**Fix.** Every `set_presence` is sent. So is an `invisible` of `sign_in`, and one of the device whose epoch is above the account's.
 
-**Test.** `PeerKnownIssueTest.ExpectedFailureRepeatedInvisibleOverridesAnOlderChoice` is expected to fail.
+That alone made a new leak, which a test showed: strangers see an invisible user as signed out in `presence_epoch`, so each repetition revealed a later session. The account now also keeps `first_invisible_epoch`, and strangers see that.
+
+**Cost.** One log entry for each repetition. A visible `presence` of `sign_in` that equals the account's is still not sent, because it would add an entry and a sync to most password sign-ins. So another device's older, unsent choice wins over it.
+
+**Tests.** `RepeatedChoiceTest` and `InvisiblePartyTest.RepeatedChoiceDoesNotShowALaterSession`.

@@ -80,8 +80,11 @@ SessionRow build_party_row(const ReplicatedState& state, const PendingSessionReq
   if (proven_epoch == Epoch{}) {
     const proto::AccountAttributes attributes =
         state.get_accounts().find_account(party).value_or(Account()).attributes;
-    return make_signed_out_row(
-        party, make_epoch(attributes.presence_epoch(), attributes.presence_process_counter()));
+    // The epoch of a repeated choice would show a later session.
+    return make_signed_out_row(party, attributes.first_invisible_epoch() != 0
+                                          ? Epoch{attributes.first_invisible_epoch()}
+                                          : make_epoch(attributes.presence_epoch(),
+                                                       attributes.presence_process_counter()));
   }
   if (row->get_epoch() <= proven_epoch) {
     return *row;

@@ -592,6 +592,14 @@ void ReplicatedState::apply_chosen_presence(SessionRow& row, const proto::Comman
       attributes.presence_sequence() >= command.sequence()) {
     return;
   }
+  if (rules_ < LogRules::version_0_4 ||
+      command.chosen_presence() != to_underlying(Presence::invisible) ||
+      attributes.chosen_presence() != command.chosen_presence()) {
+    attributes.clear_first_invisible_epoch();
+  } else if (attributes.first_invisible_epoch() == 0) {
+    attributes.set_first_invisible_epoch(to_underlying(
+        make_epoch(attributes.presence_epoch(), attributes.presence_process_counter())));
+  }
   attributes.set_chosen_presence(command.chosen_presence());
   attributes.set_presence_epoch(login_epoch);
   attributes.set_presence_process_counter(process_counter);

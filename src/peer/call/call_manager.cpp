@@ -277,7 +277,7 @@ IncomingCall* CallManager::accept_invite(TimePoint now, ByteView payload,
     dial->set_callee_supernodes(invite->attachments);
   }
   // Any reply would show an invisible user's session. One who dials the caller shows it anyway.
-  if (dial == nullptr && !caller_screen_.try_admit_caller(now, *invite)) {
+  if (dial == nullptr && !caller_screen_.try_admit_caller(now, CallerScreen::Caller(*invite))) {
     return nullptr;
   }
   const bool is_new = invite_filter_.get_mutable().add_invite(*invite);
@@ -292,7 +292,8 @@ IncomingCall* CallManager::accept_invite(TimePoint now, ByteView payload,
     expect_missed_call(context_, now);
   } else if (incoming == nullptr && admit_incoming_call(now, route.supernode.address)) {
     context_.update_attachment_rtt(now);
-    auto call = std::make_unique<IncomingCall>(context_, now, *invite, is_new, route);
+    auto call =
+        std::make_unique<IncomingCall>(context_, caller_screen_, now, *invite, is_new, route);
     incoming = call.get();
     incoming->set_party_proof({caller, to_bytes(payload)});
     calls_.push_back(std::move(call));

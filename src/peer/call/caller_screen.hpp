@@ -7,15 +7,25 @@
 
 namespace cedarline::peer {
 
-/// Decides whose invites get a reply, which would reveal an invisible user. The cached list cannot
-/// tell a deleted contact from the next account of its name, so the directory confirms such a
-/// caller.
+/// Decides whose invites get a reply and a ring, which would reveal an invisible user. The cached
+/// list cannot tell a deleted contact from the next account of its name, so the directory confirms
+/// such a caller.
 class CallerScreen {
  public:
+  /// What an invite says of its sender.
+  struct Caller {
+    explicit Caller(const call::Invite& invite);
+
+    UserId user;
+    std::uint32_t login_epoch;
+    bool is_name_reused;
+    bool is_stranger;
+  };
+
   explicit CallerScreen(CallContext& context) : context_(context) {}
 
   /// A caller that is refused for lack of a confirmation passes with a later copy of its invite.
-  bool try_admit_caller(TimePoint now, const call::Invite& invite);
+  bool try_admit_caller(TimePoint now, const Caller& caller);
 
  private:
   struct Confirmation {

@@ -35,11 +35,13 @@ FirstRelay choose_first_relay(const call::Invite& invite, const ReturnRoute& rou
 
 }  // namespace
 
-IncomingCall::IncomingCall(CallContext& context, TimePoint now, const call::Invite& invite,
-                           bool is_new, const ReturnRoute& route)
+IncomingCall::IncomingCall(CallContext& context, CallerScreen& screen, TimePoint now,
+                           const call::Invite& invite, bool is_new, const ReturnRoute& route)
     : Call(context, now, invite.call_id, invite.caller_name,
            {invite.ticket.claims.user, invite.ticket.claims.epoch}),
       permits_(context, remote_session, invite.ticket.certificate.claims.is_name_reused),
+      screen_(screen),
+      caller_(invite),
       router_(route.supernode.address),
       caller_key_(invite.ephemeral_key),
       is_new_(is_new),
@@ -252,6 +254,10 @@ void IncomingCall::report_unconfirmed_answer(Schedule& schedule) {
 void IncomingCall::update_setup(Schedule& schedule) {
   const TimePoint now = schedule.now;
   OutgoingCall* dial = find_dial(context, remote_session.user);
+  // The user may have turned invisible since the invite. The setup then times out.
+  if (dial == nullptr && !screen_.try_admit_caller(now, caller_)) {
+    return;
+  }
   if (dial != nullptr && !std::exchange(has_crossed_dial_, true)) {
     permits_.require_fresh_permit(now, true);
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "peer/call/call.hpp"
+#include "peer/call/caller_screen.hpp"
 #include "peer/call/permit_renewer.hpp"
 #include "peer/call/ring_outcomes.hpp"
 
@@ -12,8 +13,8 @@ namespace cedarline::peer {
 class IncomingCall final : public Call {
  public:
   /// `is_new` says that no invite of this dial has reached this process before.
-  IncomingCall(CallContext& context, TimePoint now, const call::Invite& invite, bool is_new,
-               const ReturnRoute& route);
+  IncomingCall(CallContext& context, CallerScreen& screen, TimePoint now,
+               const call::Invite& invite, bool is_new, const ReturnRoute& route);
 
   /// Returns whether `signed_invite` is the one that set_invite last took.
   bool has_invite(ByteView signed_invite) const;
@@ -71,6 +72,8 @@ class IncomingCall final : public Call {
   void announce_ring(TimePoint now);
 
   PermitRenewer permits_;
+  CallerScreen& screen_;
+  CallerScreen::Caller caller_;
   Address router_;
   Bytes signed_invite_;
   crypto::PublicKey caller_key_;

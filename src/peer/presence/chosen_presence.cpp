@@ -191,7 +191,8 @@ void ChosenPresence::flush_commands(TimePoint now) {
       [this, record, commands, session_count = session_count_](TimePoint time,
                                                                const Result<>& result) {
         is_writing_ = false;
-        if (result || result.error().code == ErrorCode::outcome_unknown) {
+        const bool is_stored = result || result.error().code == ErrorCode::outcome_unknown;
+        if (is_stored) {
           record_ = record;
           if (session_count == session_count_) {
             initial_presence_.reset();
@@ -199,8 +200,10 @@ void ChosenPresence::flush_commands(TimePoint now) {
         } else {
           repeat_erasures(time, commands);
         }
+        const bool is_new_choice =
+            is_stored && !commands.ids.empty() && commands.choices.contains(user_);
         if (const Presence presence = initial_presence_.value_or(find_choice(record_, user_));
-            std::exchange(presence_, presence) != presence) {
+            std::exchange(presence_, presence) != presence || is_new_choice) {
           change_callback_(time);
         }
         for (const CommandId id : commands.ids) {

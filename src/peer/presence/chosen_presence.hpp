@@ -14,6 +14,7 @@ namespace cedarline::presence {
 /// or else a restart could show an invisible user as online.
 class ChosenPresence {
  public:
+  /// Also for a `set_presence` that repeats the value, because it outdates other devices' choices.
   using ChangeCallback = std::function<void(TimePoint now)>;
 
   ChosenPresence(overlay::Context& context, ChangeCallback change_callback)

@@ -1,129 +1,14 @@
 // Open bugs of whole peers. Each comment names the bug's journal entry.
 #include <gtest/gtest.h>
 
-#include "command_world.hpp"
-#include "protocol/directory/datagram_type.hpp"
+#include "pool_fixture.hpp"
 
 namespace cedarline::test {
 namespace {
 
 using enum CommandKind;
 
-/// Steps of the set-up use CEDARLINE_CHECK, because ctest accepts no crash as the expected failure.
-struct PeerKnownIssueTest : testing::Test, CommandWorld {
-  static constexpr int roster_pool_size = 36;
-
-  void start_network(int pool_size, SupernodeMode mode = SupernodeMode::always) {
-    add_pool_peers(pool_size, mode);
-    ann = &add_user("ann");
-    bob = &add_user("bob");
-    network.run_for(2min);
-  }
-
-  void add_pool_peers(int peer_count, SupernodeMode mode) {
-    for (int index = 0; index < peer_count; ++index) {
-      const std::string name = "supernode" + std::to_string(peers.size());
-      cluster.import_account({.name = name}, password);
-      add_user(name, mode);
-    }
-  }
-
-  void kill_replicas() {
-    for (std::uint32_t index = 0; index < cluster.replicas.size(); ++index) {
-      cluster.kill_replica(index);
-    }
-  }
-
-  static Reply run_successfully(WholePeer& peer, const Command& command) {
-    Reply reply = peer.run_command(command);
-    CEDARLINE_CHECK(!reply.error);
-    return reply;
-  }
-
-  static Command make_choice(Presence presence) {
-    return {.kind = set_presence, .presence = presence};
-  }
-  static Command make_call_to_ann(CallId id = CallId{1}) {
-    return {.kind = call, .user = "ann", .call_id = id};
-  }
-
-  std::size_t count_contact_requests() {
-    return run_successfully(*ann, {list_contact_requests}).requests.size();
-  }
-
-  WholePeer* ann = nullptr;
-  WholePeer* bob = nullptr;
-};
-
-// journal/bugs/confirmed-session-loses-invisible.md
-TEST_F(PeerKnownIssueTest, ExpectedFailureExitSoonAfterAnOutageStoresInvisible) {
-  start_network(roster_pool_size);
-  kill_replicas();
-  restart_peer(*ann);
-  CEDARLINE_CHECK(wait_until_signed_in(*ann));
-  network.run_for(45s);
-  // The directory returns early in the back-off of the resume.
-  const auto is_resume_attempt = [this](const Packet& packet) {
-    return packet.source == ann->host.address &&
-           directory::has_type(packet.datagram, directory::DatagramType::resume_request);
-  };
-  TimePoint attempt_time = network.now;
-  network.filter = [&](const Packet& packet) {
-    attempt_time = is_resume_attempt(packet) ? network.now : attempt_time;
-    return true;
-  };
-  const TimePoint start_time = network.now;
-  CEDARLINE_CHECK(network.run_until(
-      [&] { return attempt_time > start_time && network.now > attempt_time + 5s; }, 5min));
-  network.filter = nullptr;
-  cluster.restart_replicas();
-  network.run_for(1s);
-  run_successfully(*bob, make_update("Bob"));
-
-  run_successfully(*ann, make_choice(Presence::invisible));
-  ann->request_shutdown();
-  network.run_for(2s);
-  ann->kill_process();
-  EXPECT_EQ(get_account("ann").attributes.chosen_presence(), to_underlying(Presence::invisible));
-}
-
-// journal/bugs/repeated-invisible-loses-to-older-choice.md
-TEST_F(PeerKnownIssueTest, ExpectedFailureRepeatedInvisibleOverridesAnOlderChoice) {
-  start_network(4);
-  run_successfully(*ann, make_choice(Presence::invisible));
-  network.run_for(2s);
-  WholePeer& laptop = add_user("ann");
-  network.run_for(2s);
-  laptop.has_route = false;
-  run_successfully(laptop, make_choice(Presence::online));
-  laptop.kill_process();
-
-  run_successfully(*ann, make_sign_in("ann"));
-  run_successfully(*ann, make_choice(Presence::invisible));
-  network.run_for(15s);
-  laptop.has_route = true;
-  laptop.start_process();
-  network.run_for(10s);
-  run_successfully(laptop, make_sign_in("ann"));
-  EXPECT_EQ(laptop.get_status().presence, Presence::invisible);
-}
-
-// journal/bugs/invisible-during-setup-rings-for-stranger.md
-TEST_F(PeerKnownIssueTest, ExpectedFailureInvisibleEndsTheSetupOfAStrangersCall) {
-  start_network(4);
-  network.filter = [this](Packet& packet) {
-    if (cluster.is_replica(packet.source) && packet.destination.address == ann->host.address) {
-      packet.extra_delay = 1500ms;
-    }
-    return true;
-  };
-  bob->submit_command(make_call_to_ann());
-  network.run_for(500ms);
-  run_successfully(*ann, make_choice(Presence::invisible));
-  CEDARLINE_CHECK(ann->count_events(EventKind::ringing) == 0);
-  network.run_for(reply_deadline);
-  EXPECT_EQ(ann->count_events(EventKind::ringing), 0);
-}
+using PeerKnownIssueTest = PoolFixture;
 
 // journal/bugs/reject-without-request-ignores-sender.md
 TEST_F(PeerKnownIssueTest, ExpectedFailureRejectionOfAWithdrawnRequestDoesNothing) {

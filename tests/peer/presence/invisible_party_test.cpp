@@ -88,6 +88,17 @@ TEST_F(InvisiblePartyTest, AnswersAreThoseOfASignOutWhateverTheUserDoes) {
   EXPECT_EQ(record_answers(), answers);
 }
 
+TEST_F(InvisiblePartyTest, RepeatedChoiceDoesNotShowALaterSession) {
+  const std::string answers = record_answers();
+  restart_dora();
+  dora.get_session().store_presence(network.now, Presence::invisible, {});
+  network.run_for(5s);
+  EXPECT_EQ(record_answers(), answers);
+  add_signed_in_device("dora").get_session().store_presence(network.now, Presence::invisible, {});
+  network.run_for(5s);
+  EXPECT_EQ(record_answers(), answers);
+}
+
 TEST_F(InvisiblePartyTest, AnswersEqualThoseOfAVisibleUserWhoHasSignedOut) {
   const std::string answers = record_answers();
   dora.get_session().store_presence(network.now, Presence::online, {});
