@@ -20,6 +20,7 @@ struct LogFaults {
   /// Entries are delayed independently, so they are reordered too.
   Duration delay_max = 3ms;
   bool loses_scheduled_entries = false;
+  Duration delay_min = 1ms;
 };
 
 class DirectoryCluster final : private Node {
@@ -183,7 +184,8 @@ class DirectoryCluster final : private Node {
       return;
     }
     do {
-      proposed_.emplace(network.now + random.draw_duration(1ms, log_faults.delay_max), entry);
+      proposed_.emplace(
+          network.now + random.draw_duration(log_faults.delay_min, log_faults.delay_max), entry);
     } while (random.draw_bernoulli(log_faults.duplicate_probability));
   }
 

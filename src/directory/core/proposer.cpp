@@ -36,8 +36,8 @@ static_assert(saturated_batch_interval < batch_open_duration_max);
 constexpr Duration tick_delay_increment = 20us;
 /// Password sign-ins wait while a replica has no exact clock, and only batches end that wait.
 constexpr Duration clock_search_heartbeat_interval = heartbeat_interval / 10;
-/// By then the client has retransmitted, or has passed its deadline.
-constexpr Duration batch_lifetime = 3s;
+/// With a longer commit, a client retransmits more than once before the reply.
+constexpr Duration slow_commit_latency_min = 200ms;
 
 /// How long a batch may exceed the base latency before it is repeated.
 constexpr Duration repeat_timeout_min = 100ms;
@@ -153,6 +153,7 @@ RequestsByFrontEnd Proposer::complete_entry(TimePoint now, std::span<const Batch
   }
   last_commit_time_ = now;
   commit_latency_.add_sample(now - batch->first_append_time);
+  is_log_slow_ = commit_latency_.get_rtt() > slow_commit_latency_min;
   commit_latency_min_.add_sample(now, now - batch->first_append_time);
   statistics_.commit_latency_us += (now - batch->first_append_time) / 1us;
   RequestsByFrontEnd requests = std::move(batch->requests);
@@ -173,6 +174,12 @@ Duration Proposer::get_queue_delay(TimePoint now) const {
 bool Proposer::has_recent_commit(TimePoint now) const {
   const std::scoped_lock lock(mutex_);
   return last_commit_time_ >= now - recent_commit_age_max;
+}
+
+bool Proposer::expects_commit(TimePoint now, TimePoint proposal_time) const {
+  const std::scoped_lock lock(mutex_);
+  return last_commit_time_ >= now - recent_commit_age_max &&
+         now < proposal_time + batch_open_duration_max + commit_latency_.get_retransmit_timeout();
 }
 
 DirectoryStatistics Proposer::get_statistics() const {

@@ -13,6 +13,9 @@
 
 namespace cedarline::directory {
 
+/// By then the client has retransmitted, or has passed its deadline.
+inline constexpr Duration batch_lifetime = 3s;
+
 struct PendingSignIn {
   Requester requester;
   CredentialId session;
@@ -137,6 +140,9 @@ class Proposer {
   }
 
   bool has_recent_commit(TimePoint now) const;
+  bool is_log_slow() const { return is_log_slow_; }
+  /// Returns whether the log commits, and a command from `proposal_time` is not overdue.
+  bool expects_commit(TimePoint now, TimePoint proposal_time) const;
   /// A busy or saturated replica spaces its entries further apart.
   void handle_timeout(TimePoint now, bool is_saturated);
   TimePoint poll_timeout() const { return timeout_; }
@@ -183,6 +189,7 @@ class Proposer {
   /// Read for each datagram, without the lock.
   std::atomic<TimePoint> timeout_;
   std::atomic<bool> is_full_ = false;
+  std::atomic<bool> is_log_slow_ = false;
 
   mutable std::mutex mutex_;
   DirectoryStatistics statistics_;

@@ -52,6 +52,12 @@ void ReplySender::send_cookie(const Requester& requester, std::uint64_t cookie) 
   send_answer(requester, datagram);
 }
 
+void ReplySender::send_proposal_notice(const Requester& requester) {
+  wire::Writer datagram = start_answer(requester);
+  write_proposal_notice(datagram, requester.nonce);
+  send_answer(requester, datagram);
+}
+
 void ReplySender::send_refusal(const Requester& requester, Duration retry_after,
                                const AdmissionToken& token) {
   ++statistics_.overload_refusal_count;

@@ -40,8 +40,9 @@ class ReplySender {
   void send_grant(const Requester& requester, const SignInGrant& grant);
   void send_failure(const Requester& requester, const Failure& failure);
 
-  /// These three are not encrypted, and do not use Requester::key.
+  /// These four are not encrypted, and do not use Requester::key.
   void send_cookie(const Requester& requester, std::uint64_t cookie);
+  void send_proposal_notice(const Requester& requester);
   void send_refusal(const Requester& requester, Duration retry_after, const AdmissionToken& token);
   void send_rejection(const Requester& requester, DatagramType type, std::uint32_t network_serial);
 

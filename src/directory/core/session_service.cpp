@@ -86,6 +86,9 @@ void SessionService::handle_request(TimePoint now, PendingSessionRequest pending
     }
     return;
   }
+  if (try_share_proposal(now, pending)) {
+    return;
+  }
   if (is_write(pending.request) && !try_admit_write(now, pending)) {
     return;
   }
@@ -93,6 +96,31 @@ void SessionService::handle_request(TimePoint now, PendingSessionRequest pending
     return;
   }
   propose_request(now, std::move(pending));
+}
+
+bool SessionService::try_share_proposal(TimePoint now, const PendingSessionRequest& pending) {
+  proposals_.erase_expired(now);
+  ProposalTable::Proposal* proposal = proposals_.find_proposal(pending);
+  if (proposal == nullptr || (proposal->is_applied && !proposal->outcome)) {
+    return false;
+  }
+  if (proposal->outcome) {
+    send_reply(pending.requester, *proposal->outcome);
+  } else {
+    proposal->copy_requester = pending.requester;
+    send_proposal_notice(now, pending, proposal->time);
+  }
+  return true;
+}
+
+// The notice and the reply together are no larger than the request.
+void SessionService::send_proposal_notice(TimePoint now, const PendingSessionRequest& pending,
+                                          TimePoint proposal_time) {
+  if (pending.requester.answer_size_max >=
+          reply_overhead + get_reply_size_max(pending.request) + proposal_notice_size &&
+      context_.proposer.expects_commit(now, proposal_time)) {
+    context_.sender.send_proposal_notice(pending.requester);
+  }
 }
 
 // The condition is that of ReplicatedState::apply_session_command.
@@ -118,6 +146,9 @@ void SessionService::propose_request(TimePoint now, PendingSessionRequest pendin
     context_.proposer.propose_command(now, command);
   } else {
     screen_call_party(now, context_, limiters_, pending, command);
+    if (context_.proposer.is_log_slow() && proposals_.try_add_proposal(now, pending)) {
+      send_proposal_notice(now, pending, now);
+    }
     context_.propose_command(now, command, std::move(pending));
   }
 }
@@ -415,6 +446,9 @@ bool SessionService::try_propose_purge(TimePoint now, const PendingSessionReques
 
 void SessionService::answer_request(TimePoint now, const PendingSessionRequest& pending) {
   const Request& request = pending.request;
+  if (ProposalTable::Proposal* proposal = proposals_.find_proposal(pending)) {
+    proposal->is_applied = true;
+  }
   // This replica had not yet applied the sign-in. A write has not been charged, so it is dropped.
   if (pending.is_write_withheld && !is_write(request) && !request.has_store_presence() &&
       is_session_accepted(pending)) {
@@ -478,12 +512,21 @@ void SessionService::answer_restored_request(TimePoint now, const PendingSession
   }
 }
 
-void SessionService::send_outcome(const PendingSessionRequest& pending,
-                                  const Outcome& outcome) const {
+void SessionService::send_outcome(const PendingSessionRequest& pending, const Outcome& outcome) {
+  send_reply(pending.requester, outcome);
+  if (ProposalTable::Proposal* proposal = proposals_.find_proposal(pending)) {
+    proposal->outcome = outcome;
+    if (const auto requester = std::exchange(proposal->copy_requester, std::nullopt)) {
+      send_reply(*requester, outcome);
+    }
+  }
+}
+
+void SessionService::send_reply(const Requester& requester, const Outcome& outcome) const {
   if (outcome) {
-    context_.sender.send_response(pending.requester, *outcome);
+    context_.sender.send_response(requester, *outcome);
   } else {
-    context_.sender.send_failure(pending.requester, outcome.error());
+    context_.sender.send_failure(requester, outcome.error());
   }
 }
 

@@ -1,7 +1,6 @@
 #pragma once
 
-#include <tl/expected.hpp>
-
+#include "directory/core/proposal_table.hpp"
 #include "directory/core/rate_limits.hpp"
 #include "directory/core/role_reports.hpp"
 #include "directory/core/service_context.hpp"
@@ -13,7 +12,7 @@ namespace cedarline::directory {
 /// Serves the requests of a signed-in session, once authenticated and validated.
 class SessionService {
  public:
-  using Outcome = tl::expected<proto::Response, Failure>;
+  using Outcome = ProposalTable::Outcome;
 
   SessionService(const ServiceContext& context, SessionLimiters& limiters,
                  TelemetryCollector& telemetry)
@@ -26,6 +25,11 @@ class SessionService {
   void handle_telemetry_report(TimePoint now, const PendingSessionRequest& pending);
   /// Returns whether the log, as far as this replica has applied it, takes the session's commands.
   bool is_session_accepted(const PendingSessionRequest& pending) const;
+  /// Returns false unless `pending` is a copy of a request in `proposals_`.
+  bool try_share_proposal(TimePoint now, const PendingSessionRequest& pending);
+  /// Tells the client to wait for this replica, unless the command is overdue.
+  void send_proposal_notice(TimePoint now, const PendingSessionRequest& pending,
+                            TimePoint proposal_time);
   /// Proposes the request's command, or else a read.
   void propose_request(TimePoint now, PendingSessionRequest pending);
   /// Returns false unless the pool is large, and this replica takes the session for current.
@@ -46,7 +50,9 @@ class SessionService {
 
   void answer_restored_request(TimePoint now, const PendingSessionRequest& pending,
                                const SessionRow& row);
-  void send_outcome(const PendingSessionRequest& pending, const Outcome& outcome) const;
+  /// Also to the copies of `pending`.
+  void send_outcome(const PendingSessionRequest& pending, const Outcome& outcome);
+  void send_reply(const Requester& requester, const Outcome& outcome) const;
   /// Returns false unless the request is a deletion that its session has achieved.
   bool try_answer_deletion(TimePoint now, const PendingSessionRequest& pending);
   Failure explain_refused_deletion(const PendingSessionRequest& pending) const;
@@ -67,6 +73,7 @@ class SessionService {
 
   ServiceContext context_;
   RoleReportService role_reports_{context_};
+  ProposalTable proposals_;
   SessionLimiters& limiters_;
   TelemetryCollector& telemetry_;
 };

@@ -24,6 +24,9 @@ constexpr Duration batch_delay_max = 60ms;
 constexpr Duration sign_in_retransmit_timeout_min = 220ms;
 /// The same with a token, whose queue holds about 200 ms.
 constexpr Duration booked_retransmit_timeout_min = 300ms;
+/// From a proposal notice to the next transmission. In between, it is the age of the request.
+constexpr Duration proposal_poll_delay_min = 300ms;
+constexpr Duration proposal_poll_delay_max = 1s;
 constexpr Duration reported_silence_min = 1s;
 constexpr Duration replica_search_timeout = 2s;
 /// A flooded replica drops the probes that have no cookie. It verifies none, so any value serves.
@@ -127,6 +130,7 @@ void DirectoryClient::restart_request(TimePoint now, RequestId id,
     exchange.request.schedule = urgent_schedule;
     exchange.request.first_replica_index = replica_index;
     exchange.step_index = 0;
+    exchange.proposal_path.reset();
     next_timeout_ = exchange.next_step_time = now;
   }
 }
@@ -234,6 +238,11 @@ Duration DirectoryClient::get_step_timeout(const Exchange& exchange) const {
 }
 
 void DirectoryClient::run_step(TimePoint now, Exchange& exchange) {
+  if (const auto path = std::exchange(exchange.proposal_path, std::nullopt)) {
+    exchange.next_step_time = now + get_retransmit_timeout(*path);
+    transmit_request(now, exchange, *path, exchange.request.requires_direct_udp ? udp_cookie_ : 0);
+    return;
+  }
   const TransmissionSchedule schedule = get_schedule(exchange);
   const std::size_t step_index = exchange.step_index++;
   if (step_index >= schedule.size()) {
@@ -400,6 +409,11 @@ void DirectoryClient::handle_answer(TimePoint now, ByteView datagram) {
       context_.broadcast.handle_network_serial(now, answer->network_serial, match->path.tunnel);
       return;
     }
+    if (answer->type == DatagramType::proposal_notice) {
+      handle_proposal_notice(now, exchange, match->path);
+      update_timeout();
+      return;
+    }
     const Transmission transmission = *match;
     // A supernode that forges an answer must not void the true one.
     if (transmission.path.tunnel) {
@@ -481,6 +495,17 @@ void DirectoryClient::handle_cookie(TimePoint now, RequestId id, const Transmiss
       other.accepts_cookie = false;
     }
     exchange.next_step_time = now + get_retransmit_timeout(path);
+  }
+}
+
+// Another replica would add a second command to the slow log. This one shares the first among all
+// copies, which so only repair a lost reply, and show that it still runs.
+void DirectoryClient::handle_proposal_notice(TimePoint now, Exchange& exchange, const Path& path) {
+  // A tunnel's supernode could have forged it.
+  if (!path.tunnel && !exchange.proposal_path) {
+    exchange.proposal_path = path;
+    exchange.next_step_time = now + std::clamp(now - exchange.unanswered_since,
+                                               proposal_poll_delay_min, proposal_poll_delay_max);
   }
 }
 

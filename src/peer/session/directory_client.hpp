@@ -76,6 +76,8 @@ class DirectoryClient final : private link::Handler {
 
   /// `callback` is called once, by the request's deadline, and not from within this call.
   RequestId send_request(TimePoint now, DirectoryRequest request, Callback callback);
+  /// Returns what the next send_request returns.
+  RequestId get_next_request_id() const { return request_count_ + 1; }
   /// Discards the callback.
   void cancel_request(RequestId id) { exchanges_.erase(id); }
 
@@ -129,6 +131,8 @@ class DirectoryClient final : private link::Handler {
     Callback callback;
     /// Those that no replica is known to have answered.
     std::vector<Transmission> transmissions;
+    /// Set by a proposal notice. The next transmission takes it, instead of a step of the schedule.
+    std::optional<Path> proposal_path;
     std::size_t step_index = 0;
     std::uint8_t first_replica_index = 0;
     /// Of the latest step.
@@ -172,6 +176,7 @@ class DirectoryClient final : private link::Handler {
                     const directory::AnswerEnvelope& reply);
   void handle_cookie(TimePoint now, RequestId id, const Transmission& transmission,
                      std::uint64_t cookie);
+  static void handle_proposal_notice(TimePoint now, Exchange& exchange, const Path& path);
   void refresh_key(TimePoint now, RequestId id, Exchange& exchange);
   void handle_redirect(TimePoint now, Exchange& exchange, Path path, std::uint8_t replica_index);
   void offer_history(TimePoint now, const Exchange& exchange, const Path& path);

@@ -48,6 +48,9 @@ inline constexpr auto urgent_schedule = std::to_array<TransmissionStep>({
     {},
 });
 
+/// For a permit. The next request follows within a second, and replaces the late steps.
+inline constexpr TransmissionSchedule permit_schedule = std::span(urgent_schedule).first(5);
+
 /// For a creation or reset, which can be a device's first request: a filter may leave it one
 /// replica over one protocol.
 inline constexpr auto account_schedule = [] {

@@ -161,6 +161,11 @@ void Session::send_request(TimePoint now, proto::SessionRequest request, TimePoi
   } else if (is_background_request(request)) {
     options.schedule = background_schedule;
   }
+  if (directory::needs_request_id(request)) {
+    request.set_request_id(static_cast<std::uint32_t>(client_.get_next_request_id()));
+    options.reply_size_max = std::min(options.reply_size_max + directory::proposal_notice_size,
+                                      directory::reply_plaintext_size_max);
+  }
   options.schedule = paths.schedule.empty() ? options.schedule : paths.schedule;
   options.tunnels = std::move(paths.tunnels);
   options.plaintext = wire::serialize_message(request);
@@ -251,7 +256,8 @@ void Session::send_permit_request(TimePoint now, const link::SessionId& caller,
     return make_error(ErrorCode::superseded, "the caller's session is not current");
   };
   send_party_request(now, caller, std::move(request), now + command_timeout,
-                     adapt_callback(std::move(callback), convert), {schedule});
+                     adapt_callback(std::move(callback), convert),
+                     {schedule.empty() ? permit_schedule : schedule});
 }
 
 void Session::validate_session(TimePoint now, std::optional<UserId> call_party,

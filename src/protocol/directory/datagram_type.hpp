@@ -30,6 +30,7 @@ enum class DatagramType : std::uint8_t {
   witness_report,
   admin_request,  ///< Encrypted like a password request, and signed with an admin key.
   unknown_admin_key,
+  proposal_notice,  ///< The request's command is in a slow log, and its reply follows.
   /// Has no header, and is never sent as a type: see write_version_notice.
   version_notice,
 };

@@ -115,6 +115,11 @@ void write_refusal(wire::Writer& writer, std::uint64_t request_nonce, Duration r
                token);
 }
 
+void write_proposal_notice(wire::Writer& writer, std::uint64_t request_nonce) {
+  wire::write_header(writer, wire::Family::directory, DatagramType::proposal_notice);
+  writer.write(request_nonce);
+}
+
 void write_redirect(wire::Writer& writer, std::uint64_t request_nonce, std::uint8_t replica_index) {
   wire::write_header(writer, wire::Family::directory, DatagramType::redirect);
   writer.write(request_nonce, replica_index);
@@ -168,6 +173,8 @@ std::optional<AnswerEnvelope> parse_answer(ByteView datagram) {
     case DatagramType::refusal:
       answer.retry_after = std::chrono::milliseconds(reader.read<std::uint32_t>());
       answer.token = reader.read<AdmissionToken>();
+      break;
+    case DatagramType::proposal_notice:
       break;
     case DatagramType::redirect:
       answer.replica_index = reader.read<std::uint8_t>();

@@ -16,6 +16,7 @@ inline constexpr std::size_t envelope_size_max = 1149;
 inline constexpr std::size_t reply_overhead =
     wire::header_size + 2 * sizeof(std::uint64_t) + sizeof(std::uint32_t) + crypto::aead_tag_size;
 inline constexpr std::size_t reply_plaintext_size_max = envelope_size_max - reply_overhead;
+inline constexpr std::size_t proposal_notice_size = wire::header_size + sizeof(std::uint64_t);
 
 /// A booked retry slot. Opaque to the client; all zeros when it has none.
 struct AdmissionToken {
@@ -107,6 +108,7 @@ void write_reply(wire::Writer& writer, const crypto::Suite& suite, const crypto:
 void write_cookie(wire::Writer& writer, std::uint64_t request_nonce, std::uint64_t cookie);
 void write_refusal(wire::Writer& writer, std::uint64_t request_nonce, Duration retry_after,
                    const AdmissionToken& token);
+void write_proposal_notice(wire::Writer& writer, std::uint64_t request_nonce);
 void write_redirect(wire::Writer& writer, std::uint64_t request_nonce, std::uint8_t replica_index);
 /// `type` is unknown_admin_key, or else unknown_key or history_demand, which can follow from an
 /// outdated configuration.

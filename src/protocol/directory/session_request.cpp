@@ -46,6 +46,13 @@ bool is_write(const Request& request) {
          request.has_reject_request();
 }
 
+bool needs_request_id(const Request& request) {
+  return is_write(request) || request.has_get_permit() || request.validate_session() != 0 ||
+         request.has_get_supernodes() || request.has_report_role() || request.has_sign_out() ||
+         request.has_store_presence() || request.has_extend_certificate() ||
+         request.has_report_missed_calls();
+}
+
 bool is_served_before_grant(const Request& request) {
   return request.has_get_permit() || request.has_get_location() || request.has_get_supernodes() ||
          request.has_report_role() || request.has_validate_session() || request.has_get_access() ||

@@ -9,6 +9,8 @@ namespace cedarline::directory {
 
 /// Returns whether the request changes the account, and so takes a write sequence number.
 bool is_write(const proto::SessionRequest& request);
+/// Returns whether `request` normally becomes a log command.
+bool needs_request_id(const proto::SessionRequest& request);
 
 /// Returns a bound on the plaintext of the reply.
 std::size_t get_reply_size_max(const proto::SessionRequest& request);
