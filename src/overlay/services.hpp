@@ -236,6 +236,8 @@ class DirectoryService {
                                      Callback<RingPermit> callback) {
     request_permit(now, caller, std::move(callback));
   }
+  /// Returns when a replica last said that a request's command is in its slow log.
+  virtual TimePoint get_proposal_notice_time() const { return TimePoint::min(); }
 
   /// Rate-limited per caller. The hint is empty for a user that has signed out, or is invisible and
   /// no mutual contact. Fails with unknown_user if there is no such account, and with

@@ -5,11 +5,11 @@
 namespace cedarline::peer {
 namespace {
 
-/// What the retransmission of a request adds to its delay.
-constexpr Duration retry_interval = 400ms;
 /// While the last request has no permit, as during the election of a new directory leader. A
 /// retransmission would not do, because a permit's lifetime runs from the first transmission.
-constexpr Duration pipelined_interval_max = 1s;
+constexpr Duration retry_interval = 400ms;
+/// The same if a replica has the request in a slow log.
+constexpr Duration slow_log_interval_max = 1s;
 constexpr Duration witness_margin_min = 1s;
 /// Beyond a round trip, what a permit of either source normally takes at most.
 constexpr Duration permit_delay_max = 300ms;
@@ -44,12 +44,14 @@ Duration PermitRenewer::get_directory_interval(TimePoint now) const {
   }
   // Only permits that arrive with little of their lifetime left must be closer together.
   const Duration remaining_lifetime = permit_lifetime - rtt_.get_rtt();
-  const Duration pipelined_interval =
-      std::clamp(remaining_lifetime - retry_interval, retry_interval, pipelined_interval_max);
+  const Duration interval_min =
+      context_.directory.get_proposal_notice_time() > directory_.last_request.time
+          ? std::clamp(remaining_lifetime - retry_interval, retry_interval, slow_log_interval_max)
+          : retry_interval;
   if (directory_.granted_number != directory_.last_request.number) {
-    return pipelined_interval;
+    return interval_min;
   }
-  return std::max(remaining_lifetime - get_witness_margin() - permit_delay_max, pipelined_interval);
+  return std::max(remaining_lifetime - get_witness_margin() - permit_delay_max, interval_min);
 }
 
 // The witnesses take two round trips, and so does an answer with the caller's acceptance.

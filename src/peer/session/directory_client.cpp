@@ -503,6 +503,7 @@ void DirectoryClient::handle_cookie(TimePoint now, RequestId id, const Transmiss
 void DirectoryClient::handle_proposal_notice(TimePoint now, Exchange& exchange, const Path& path) {
   // A tunnel's supernode could have forged it.
   if (!path.tunnel && !exchange.proposal_path) {
+    proposal_notice_time_ = now;
     exchange.proposal_path = path;
     exchange.next_step_time = now + std::clamp(now - exchange.unanswered_since,
                                                proposal_poll_delay_min, proposal_poll_delay_max);

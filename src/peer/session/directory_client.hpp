@@ -99,6 +99,7 @@ class DirectoryClient final : private link::Handler {
   bool is_tunnelled() const { return preferred_tunnel_.has_value(); }
   /// Returns when a replica last refused a request because of load.
   TimePoint get_refusal_time() const { return refusal_time_; }
+  TimePoint get_proposal_notice_time() const { return proposal_notice_time_; }
   std::size_t get_replica_count() const { return replica_rtts_.size(); }
 
   /// Adopts the replicas of a new network configuration. Returns whether they have changed.
@@ -176,7 +177,7 @@ class DirectoryClient final : private link::Handler {
                     const directory::AnswerEnvelope& reply);
   void handle_cookie(TimePoint now, RequestId id, const Transmission& transmission,
                      std::uint64_t cookie);
-  static void handle_proposal_notice(TimePoint now, Exchange& exchange, const Path& path);
+  void handle_proposal_notice(TimePoint now, Exchange& exchange, const Path& path);
   void refresh_key(TimePoint now, RequestId id, Exchange& exchange);
   void handle_redirect(TimePoint now, Exchange& exchange, Path path, std::uint8_t replica_index);
   void offer_history(TimePoint now, const Exchange& exchange, const Path& path);
@@ -201,6 +202,7 @@ class DirectoryClient final : private link::Handler {
   RequestId request_count_ = 0;
   TimePoint next_timeout_ = no_deadline;
   TimePoint refusal_time_ = TimePoint::min();
+  TimePoint proposal_notice_time_ = TimePoint::min();
 
   absl::InlinedVector<RttEstimator, 3> replica_rtts_;
   /// Of the addresses that `replica_rtts_` describes.

@@ -152,6 +152,7 @@ class Session final : public overlay::Component,
                              overlay::Callback<overlay::RingPermit> callback) override {
     send_permit_request(now, caller, std::move(callback), answer_schedule);
   }
+  TimePoint get_proposal_notice_time() const override { return client_.get_proposal_notice_time(); }
   void store_presence(TimePoint now, Presence presence,
                       directory::InvisibilityVersion version) override;
   void replace_presence_key(TimePoint now, overlay::Callback<> callback) override;
