@@ -29,6 +29,7 @@ code of its time, and names commits. All testers and reviewers in it are models.
 - [answer-permits](decisions/answer-permits.md): `answer` needs a fresh permit, or the caller's clock.
 - [witness-model](decisions/witness-model.md): The witnesses' rules, as spin checked and corrected them.
 - [witness-protocol](decisions/witness-protocol.md): How those rules became messages and files.
+- [witness-snapshots](decisions/witness-snapshots.md): When a witness writes its whole table.
 - [rolled-back-privacy](decisions/rolled-back-privacy.md): How a rolled-back device stays invisible, and keeps removed contacts out.
 - [rosters](decisions/rosters.md): How the directory keeps rosters, and what takeovers pay.
 - [short-leases](decisions/short-leases.md): A larger quorum after 7 minutes, so that lost witnesses block sign-ins no longer.

@@ -137,6 +137,12 @@ void FloorTable::mark_changed(UserId user) {
   }
 }
 
+void FloorTable::clear_changes() {
+  changed_users_.clear();
+  written_change_count_ = 0;
+  needs_snapshot_ = false;
+}
+
 void FloorTable::erase_users(const std::function<bool(UserId)>& predicate) {
   const auto matches = [&](const auto& entry) { return predicate(entry.first); };
   const std::size_t erased_count =
@@ -145,7 +151,10 @@ void FloorTable::erase_users(const std::function<bool(UserId)>& predicate) {
   needs_snapshot_ |= erased_count > 0;
 }
 
-void FloorTable::write_changes(proto::StoredState& record) const {
+void FloorTable::write_changes(proto::StoredState& record) {
+  written_change_count_ += changed_users_.size();
+  needs_snapshot_ |=
+      written_change_count_ > std::max(changed_users_max, floors_.size() + processes_.size());
   for (const UserId user : changed_users_) {
     if (const auto entry = floors_.find(user); entry != floors_.end()) {
       append_entry(*record.mutable_floors(), *entry);
@@ -177,8 +186,7 @@ void FloorTable::write_snapshot(proto::StoredState& record) {
   for (const auto& entry : invisibility_versions_) {
     append_entry(*record.mutable_invisibility_versions(), entry);
   }
-  changed_users_.clear();
-  needs_snapshot_ = false;
+  clear_changes();
 }
 
 bool FloorTable::merge_record(const proto::StoredState& record, bool is_snapshot) {
@@ -195,8 +203,7 @@ bool FloorTable::merge_record(const proto::StoredState& record, bool is_snapshot
           record.invisibility_versions(),
           std::bind_front(&FloorTable::raise_invisibility_version, this));
   if (is_snapshot) {
-    changed_users_.clear();
-    needs_snapshot_ = false;
+    clear_changes();
   }
   return is_valid;
 }

@@ -46,8 +46,9 @@ class FloorTable {
   void erase_users(const std::function<bool(UserId)>& predicate);
 
   bool needs_snapshot() const { return needs_snapshot_; }
-  /// Writes the users that have changed since the last snapshot.
-  void write_changes(proto::StoredState& record) const;
+  /// Writes the users that have changed since the last snapshot. Once these writes together are as
+  /// large as the table, the next write is a snapshot.
+  void write_changes(proto::StoredState& record);
   void write_snapshot(proto::StoredState& record);
   /// Merges by maximum. Returns false for a malformed record.
   bool merge_record(const proto::StoredState& record, bool is_snapshot);
@@ -74,6 +75,7 @@ class FloorTable {
   void raise_detail(UserId user, const Detail& detail);
   bool raise_process(UserId user, const ProcessRecord& record);
   void mark_changed(UserId user);
+  void clear_changes();
 
   std::uint32_t history_;
   absl::btree_map<UserId, std::uint32_t> floors_;
@@ -82,6 +84,8 @@ class FloorTable {
   absl::btree_map<UserId, directory::InvisibilityVersion> invisibility_versions_;
   /// Incomplete while needs_snapshot_ is set.
   absl::btree_set<UserId> changed_users_;
+  /// The sum of the sizes of `changed_users_` in the writes since the last snapshot.
+  std::size_t written_change_count_ = 0;
   bool needs_snapshot_ = false;
 };
 

@@ -64,6 +64,21 @@ TEST_F(WitnessStoreTest, FullShardTakesSixMegabytesAndAFenceWritesLittle) {
   EXPECT_LT(disk.records.at(StateKey::witness_table).size(), 200U);
 }
 
+// Each write repeats the changes since the snapshot, so the best interval between two snapshots is
+// about the square root of twice the table's size. That gives 100 entries of 12 bytes a write.
+TEST_F(WitnessStoreTest, SingleChangesOfASmallTableWriteLittleOnAverage) {
+  constexpr std::uint64_t user_count = 5000;
+  join_roster();
+  disk.written_size = 0;
+  for (std::uint64_t user = 1; user <= user_count; ++user) {
+    send_fence(UserId{user}, 2);
+  }
+  EXPECT_LT(disk.written_size / user_count, 1500U);
+  ASSERT_TRUE(restart_keeps_key());
+  EXPECT_EQ(ask_for_callee(UserId{1}, 1), callee_superseded);
+  EXPECT_EQ(ask_for_callee(UserId{user_count}, 1), callee_superseded);
+}
+
 TEST_F(WitnessStoreTest, LossOfEitherRecordDiscardsTheKey) {
   for (const StateKey key : {StateKey::witness, StateKey::witness_table}) {
     send_large_table();
