@@ -197,6 +197,15 @@ TEST_F(ServiceTest, ShutdownWithoutDrainingExitsAtOnce) {
   EXPECT_THAT(leaving.peer->roles, testing::ElementsAre(Role::supernode, Role::client));
 }
 
+// Members draw the partners of their comparisons at random, so the count of these varies.
+bool is_index_request(const test::Packet& packet) {
+  wire::Reader reader(packet.datagram);  // The model suite does not encrypt.
+  reader.read_bytes(link::prefix_size + sizeof(std::uint64_t));
+  return packet.datagram[2] == to_underlying(link::DatagramType::to_responder) &&
+         reader.read<link::FrameType>() == link::FrameType::request &&
+         reader.read<link::Channel>() == link::Channel::presence_index;
+}
+
 TEST_F(ServiceTest, OneClientsFalseSuspicionSendsNoOtherClientToTheSuspect) {
   add_supernodes(3);
   Machine& reporter = *add_clients(30).front();
@@ -206,7 +215,8 @@ TEST_F(ServiceTest, OneClientsFalseSuspicionSendsNoOtherClientToTheSuspect) {
   bool is_path_broken = false;
   network.filter = [&](test::Packet& packet) {
     const bool is_to_suspect = packet.destination.address == suspect;
-    packet_count += is_to_suspect && packet.source != reporter.host.address ? 1 : 0;
+    packet_count +=
+        is_to_suspect && packet.source != reporter.host.address && !is_index_request(packet);
     return !(is_path_broken && is_to_suspect && packet.source == reporter.host.address);
   };
   network.run_for(16s);
