@@ -102,8 +102,9 @@ class Connections {
                   TrafficClass traffic_class = TrafficClass::attachment);
 
   void send_ping(const Link& link) {
-    if (link.is_initiator && link.state == Link::State::established) {
-      send_notice(link.remote, DatagramType::ping, link.connection_id);
+    if (link.state == Link::State::established) {
+      send_notice(link.remote, link.is_initiator ? DatagramType::ping : DatagramType::pong,
+                  link.connection_id);
     }
   }
 

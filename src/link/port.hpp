@@ -155,8 +155,8 @@ class Port {
   const RttEstimator& get_rtt_estimator(LinkId link) const;
   Duration get_rtt(LinkId link) const { return get_rtt_estimator(link).get_rtt(); }
 
-  /// Sends the smallest datagram that the responder of an established link answers. It costs
-  /// neither end any cryptography, and only advances get_receive_time.
+  /// Sends the smallest datagram that the responder of an established link answers, or at the
+  /// responder that answer. It costs no cryptography, and only advances get_receive_time.
   void send_ping(LinkId link);
 
   /// Returns when `link` last received anything, or TimePoint::min() if it has expired.

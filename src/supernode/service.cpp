@@ -98,6 +98,7 @@ void Service::prefetch_state(int depth, std::optional<UserId> sender, PrefetchBa
 }
 
 void Service::handle_timeout(TimePoint now) {
+  host_.send_heartbeats(now);
   for (auto* component : components_->by_priority) {
     if (component->poll_timeout() <= now) {
       component->handle_timeout(now);
@@ -106,7 +107,7 @@ void Service::handle_timeout(TimePoint now) {
 }
 
 TimePoint Service::poll_timeout() const {
-  TimePoint deadline = no_deadline;
+  TimePoint deadline = host_.get_heartbeat_time();
   for (const auto* component : components_->by_priority) {
     deadline = std::min(deadline, component->poll_timeout());
   }

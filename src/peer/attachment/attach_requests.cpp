@@ -73,6 +73,8 @@ void Attachments::fill_request(TimePoint now, const Attachment& entry,
                                attachment::AttachRequest& request) {
   request.set_is_primary(entry.is_primary_requested);
   request.set_is_invisible(is_invisible_);
+  request.set_needs_heartbeats(entry.is_primary_requested && keepalives_.is_mapping_verified() &&
+                               !has_fast_detection_ && context_.config.policy.liveness_pings);
   request.set_is_callable(!entry.is_confirmed() &&
                           entries_.count_entries(&Attachment::is_healthy) > 0);
   if (entry.is_healthy() && !entry.is_primary_requested) {
@@ -230,7 +232,9 @@ void Attachments::handle_admission(TimePoint now, Attachment& entry,
   if (!is_new) {
     keepalives_.handle_response(now, entry.address);
   }
+  keepalives_.update_heartbeat_source(entry.address, is_primary && response.sends_heartbeats());
   if (response.has_address_changed()) {
+    keepalives_.handle_address_change();
     probe_attachments(now);  // The others still send invites to the old address.
   }
   entry.keepalive_time = get_next_keepalive_time(now, entry);

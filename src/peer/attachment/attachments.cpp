@@ -347,7 +347,9 @@ TimePoint Attachments::ping_attachments(TimePoint now) {
   if (target == nullptr || target->request_number != 0 || !context_.config.policy.liveness_pings) {
     return no_deadline;
   }
-  if (ping_time_ <= receive_time) {
+  const bool awaits_heartbeat =
+      !has_fast_detection_ && keepalives_.sends_heartbeats(target->address);
+  if (!awaits_heartbeat && ping_time_ <= receive_time) {
     const Duration interval = has_fast_detection_ ? fast_ping_interval : ping_interval;
     if (now < receive_time + interval) {
       return receive_time + interval;
@@ -360,7 +362,10 @@ TimePoint Attachments::ping_attachments(TimePoint now) {
       }
     }
   }
-  if (const TimePoint deadline = ping_time_ + get_liveness_timeout(now, *target); now < deadline) {
+  // A heartbeat is overdue when the answer to a ping would be.
+  if (const TimePoint deadline = (awaits_heartbeat ? receive_time + ping_interval : ping_time_) +
+                                 get_liveness_timeout(now, *target);
+      now < deadline) {
     return deadline;
   }
   if (probe_limiter_.try_consume(now, probe_rate)) {

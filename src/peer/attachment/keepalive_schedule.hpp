@@ -23,6 +23,18 @@ class KeepaliveSchedule {
   /// `supernode` has answered a keepalive, so an overdue test message was dropped by the NAT.
   void handle_response(TimePoint now, const Address& supernode);
 
+  /// Returns whether keepalives alone are known to keep the NAT's mappings, without pings.
+  bool is_mapping_verified() const { return is_mapping_verified_; }
+  /// The client may be behind another NAT.
+  void handle_address_change() { is_mapping_verified_ = false; }
+  /// `supernode` has admitted or renewed the client, with or without a promise of heartbeats.
+  void update_heartbeat_source(const Address& supernode, bool is_promised) {
+    if (is_promised || supernode == heartbeat_source_) {
+      heartbeat_source_ = is_promised ? supernode : Address{};
+    }
+  }
+  bool sends_heartbeats(const Address& supernode) const { return supernode == heartbeat_source_; }
+
  private:
   Duration get_standby_interval() const;
   TimePoint get_next_time(TimePoint now, Duration interval, Duration phase) const;
@@ -31,6 +43,7 @@ class KeepaliveSchedule {
   TimePoint test_start_time_;
   TimePoint test_deadline_ = TimePoint::min();
   Address tested_standby_;
+  Address heartbeat_source_;
   std::uint8_t halving_count_ = 0;
   bool is_mapping_verified_ = false;
 };

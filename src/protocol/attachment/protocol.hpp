@@ -10,6 +10,8 @@ namespace cedarline::attachment {
 inline constexpr Duration primary_keepalive_interval = 8s;
 /// A multiple of the primary's, so that an idle client wakes once for several keepalives.
 inline constexpr Duration standby_keepalive_interval = 2 * primary_keepalive_interval;
+/// Between the heartbeats of a primary. A client allows for 1.5 s and a retransmission timeout.
+inline constexpr Duration heartbeat_interval = primary_keepalive_interval / 5;
 /// A request is retransmitted for this long before its supernode counts as dead.
 inline constexpr Duration request_timeout = 4s;
 /// For detaches, probes and notices, whose loss only delays something.

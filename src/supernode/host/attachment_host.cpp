@@ -114,6 +114,7 @@ AttachmentHost::AttachmentHost(overlay::Context& context, link::Port& port, Pool
 
 void AttachmentHost::handle_request(TimePoint now, const link::Message& message,
                                     const attachment::ServerMessage& body) {
+  heartbeats_.record_request(now);
   if (body.has_attach()) {
     handle_attach(now, message, body.attach());
   } else if (body.has_detach()) {
@@ -208,6 +209,10 @@ void AttachmentHost::handle_attach(TimePoint now, const link::Message& message,
   }
   if (was_primary && response.is_primary() && !response.should_leave()) {
     response.set_rebalance_target(select_rebalance_target(now).value_or(Address{}).to_integer());
+  }
+  if (request.needs_heartbeats() && response.is_primary()) {
+    response.set_sends_heartbeats(true);
+    heartbeats_.start_heartbeats(now, *entry);
   }
   // The response goes first, so that the client is attached before a component writes to it.
   port_.send_response(now, *message.request, wire::serialize_message(response));

@@ -7,6 +7,7 @@
 #include "base/rate_limiter.hpp"
 #include "protocol/attachment/protocol.hpp"
 #include "supernode/host/client_table.hpp"
+#include "supernode/host/heartbeat_sender.hpp"
 #include "supernode/host/queue_delay_meter.hpp"
 #include "supernode/host/waiting_meter.hpp"
 #include "supernode/pool/pool_gossip.hpp"
@@ -77,6 +78,8 @@ class AttachmentHost final : public overlay::SupernodeHost {
   std::uint32_t get_free_slot_count() const;
   QueueDelayMeter& get_queue_delay_meter() { return queue_delay_meter_; }
   const ClientTable& get_clients() const { return clients_; }
+  void send_heartbeats(TimePoint now) { heartbeats_.handle_timeout(now); }
+  TimePoint get_heartbeat_time() const { return heartbeats_.poll_timeout(); }
 
   Address get_public_address() const override { return parameters_.public_address; }
   bool is_draining() const override { return is_draining_; }
@@ -128,6 +131,7 @@ class AttachmentHost final : public overlay::SupernodeHost {
   Listener& listener_;
   Parameters parameters_;
   ClientTable clients_;
+  HeartbeatSender heartbeats_{port_, clients_};
   std::uint32_t primary_quota_ = 0;
   TimePoint tick_time_;
   TimePoint supernode_count_time_ = TimePoint::min();
