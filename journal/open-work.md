@@ -8,7 +8,7 @@ The crashes, the upgrade, the revocations, the leaks, the lost data, the order o
 held on real processes: two on early code, and 51 on 3db37309, which five fixes followed. The scripts of earlier versions were rerun only in part.
 
 Three testers had an hour each with 0.3, and found 24 bugs. Four more had 30 minutes each with the fixes, and found 28, most of them regressions or gaps of those fixes. No tester has tried the commits after 36f67c99, and the last
-one still found eight bugs, of which three are open: [a missed notice](bugs/expired-party-misses-takeover.md), [a previous handset](bugs/reused-port-accepts-previous-handset.md) and [a misdated call](bugs/clock-step-drops-queued-missed-call.md). So the replacement after a password change and the gateway's choice of a media source probably have more.
+one still found eight bugs, of which these three were fixed last: [a missed notice](bugs/expired-party-misses-takeover.md), [a previous handset](bugs/reused-port-accepts-previous-handset.md) and [a misdated call](bugs/clock-step-drops-queued-missed-call.md). So the replacement after a password change and the gateway's choice of a media source probably have more.
 
 **Not run:** `real-morning` and `shared-patch` on real processes. Simulated with seed 8101 on b01adacd, they broke no promise, and failed 0 of 2,709 and 0 of 4,569 calls. `real-morning` still misses its time to callable (3.49 s), audio gap (1.75 s) and amplification (1.56).
 
@@ -58,13 +58,12 @@ one still found eight bugs, of which three are open: [a missed notice](bugs/expi
 Seen once, or only read:
 
 - Six replicas up to 980 ms apart were still down 165 s after repeated restarts.
-- A pending unattended sign-in re-created an account that the operator had deleted: a deletion has no date.
 - In simulations by an outside generator, 3 of 10 seeds broke a promise: a late reply and a late end of a session, both on supernodes with at most 1% of a core, and a stranger's ring at an invisible user.
 - A failed write of the roster record is not repeated. After `--witness-leases none`, a second `restore` may skip a wait. Shards never merge.
 - A token without `iat` is refused for a day after a `restore`. Peers that return to 0.3 exit, which can block takeovers.
 - A switch of users can hold back `ringing` and the replies of call controls for 4.5 s.
 - A dead SIP phone is listed as `no_answer`, not `offline`. An `answer` that `sign_out` follows at once is listed as missed. On a terminal, `hang_up` after a refused dial misses the live call.
-- By reading, a key renewal ignores sessions with an expired certificate, and witnesses do not protect their `invisible`. A `sign_in` from before a suspension is granted after the reinstatement.
+- By reading, a key renewal ignores sessions with an expired certificate, and witnesses do not protect their `invisible`.
 - `CEDARLINE_PROXY` breaks `up`. Password hashes that have timed out keep a core busy.
 
 ## Carried over from 0.3

@@ -4,6 +4,8 @@
 
 **Cause.** `IncomingCall::answer_call` sets no deadline for the command, which waits for a confirmation or the call's end. The directory's permit bounds that to 3 s, but a witness permit lasts 15 s.
 
-**Fix.** Not fixed yet, and no fix has been tried.
+**Fix.** An answer that is unconfirmed after 4.5 s ends the call with `connection_lost`, and fails with `unknown_call`.
 
-**Test.** `PeerKnownIssueTest.ExpectedFailureAnswerUnderAWitnessPermitMeetsTheReplyDeadline` is expected to fail.
+**Cost.** A call whose path returns between 4.5 and 15 s after the answer no longer connects.
+
+**Test.** `OutageCommandTest.AnswerUnderAWitnessPermitMeetsTheReplyDeadline`.

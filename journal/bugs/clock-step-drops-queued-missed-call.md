@@ -6,4 +6,8 @@
 
 **Cause.** `MissedCallReporter` stores only wall-clock times, and does not rewrite them after a step.
 
-**Not fixed yet,** and it has no test. Within one boot, the boot clock would be exact.
+**Fix.** A report also stores its time on the boot clock, and the record that clock's id. Within one boot, that time is used. An exit rewrites the queue, so the next boot has the corrected wall clock's times.
+
+**Cost.** One write at an exit with queued reports. A power loss between the correction and the next write still misdates them.
+
+**Test.** `MissedCallTest.QueuedReportKeepsItsDateAfterACorrectionOfTheWallClock`.

@@ -6,4 +6,6 @@
 
 **Cause.** `TakeoverTable::record_takeover` and `apply_roster_command` notify only a party with a session id, which the expiry has cleared.
 
-**Not fixed yet,** and it has no test. Both should ask the replacement table too.
+**Fix.** Both ask `ReplacementTable::has_served_session`. Only entries of 0.4 create an expired session, so older logs replay as before.
+
+**Test.** `PasswordChangeTest.SessionOfAnExpiredCertificateHearsOfItsPartysTakeover`. The witnesses' path in `apply_roster_command` has none.

@@ -4,6 +4,6 @@
 
 **Cause.** `ListSynchronizer::is_block_uncertain` counts an unconfirmed `unblock_user` even if the stored list has no such block, so `PermitRenewer` does not ask the witnesses.
 
-**Fix.** Not fixed yet, and no fix has been tried.
+**Fix.** An unconfirmed `unblock_user` makes the block uncertain only if the stored list has that block. The call policy is such an entry.
 
-**Test.** `PeerKnownIssueTest.ExpectedFailureCallRingsInAnOutageAfterAnUnblockOfAnUnblockedUser` is expected to fail.
+**Test.** `OutageCommandTest.CallRingsInAnOutageAfterAnUnblockOfAnUnblockedUser`.

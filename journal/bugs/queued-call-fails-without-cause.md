@@ -4,6 +4,6 @@
 
 **Cause.** `CommandQueue::check_start` fails the expired command with `make_wait_timeout_error`. Only `OutgoingCall::describe_failure` sets a cause.
 
-**Fix.** Not fixed yet, and no fix has been tried.
+**Fix.** The queue gives an expired `call` the cause `directory_unavailable` during a sign-in, and otherwise `timeout`.
 
-**Test.** `PeerKnownIssueTest.ExpectedFailureCallBehindARetryingSignInFailsWithACause` is expected to fail.
+**Test.** `OutageCommandTest.CallBehindARetryingSignInFailsWithACause`.

@@ -4,6 +4,8 @@
 
 **Cause.** `InboxStore::close_request` turns a withdrawn entry into a rejected one. That is meant for a withdrawal just before the rejection, but has no time bound.
 
-**Fix.** Not fixed yet, and no fix has been tried.
+**Fix.** Under the log rules of 0.4, only an open request can be rejected.
 
-**Test.** `PeerKnownIssueTest.ExpectedFailureRejectionOfAWithdrawnRequestDoesNothing` is expected to fail.
+**Cost.** A sender evades a rejection by withdrawing just before it. It still causes at most three events, and `block_user` stops it.
+
+**Test.** `RequestClosureTest.RejectionOfAWithdrawnRequestDoesNothing`.

@@ -6,4 +6,8 @@
 
 **Cause.** `phone_id` is a hash of the account, not of the handset.
 
-**Not fixed yet,** and it has no test. Undoing that fix would silence every call of a phone with a constant SSRC on a small gateway; this leak stays within one account.
+**Fix.** It is a hash of the account and of the address from which the phone signals. The Contact was the alternative, but a phone can dial without a registration, and with another Contact than it registers.
+
+**Cost.** A phone with a constant SSRC whose SIP address has changed can be silent on a quarantined port, if its RTP address is the same or its sequence numbers continue.
+
+**Test.** `test_phone_that_missed_its_bye_gets_no_later_call[True-ann]`.

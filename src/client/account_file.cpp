@@ -22,7 +22,7 @@ constexpr Duration retry_delay_min = 200ms;
 std::optional<Error> create_and_sign_in(Client& client, const Account& account,
                                         const AutomaticSignIn& sign_in,
                                         const std::function<void(const Error&)>& report_refusal) {
-  std::optional<Error> error = client.create_account(account.user, account.password).error;
+  std::optional<Error> error = sign_in.try_create_account(client, account);
   if (!error || error->code == ErrorCode::account_exists) {
     return sign_in.try_sign_in(client, account);
   }
@@ -80,10 +80,20 @@ void generate_account_file(const std::filesystem::path& path, std::string_view u
   }
 }
 
-std::optional<Error> AutomaticSignIn::try_sign_in(Client& client, const Account& account) const {
+void AutomaticSignIn::backdate_commands(Client& client) const {
   client.runner_->backdate_sign_ins(marker_ != nullptr && marker_->is_set()
                                         ? command_time_ - directory::yielding_age_offset
                                         : command_time_);
+}
+
+std::optional<Error> AutomaticSignIn::try_create_account(Client& client,
+                                                         const Account& account) const {
+  backdate_commands(client);
+  return client.create_account(account.user, account.password).error;
+}
+
+std::optional<Error> AutomaticSignIn::try_sign_in(Client& client, const Account& account) const {
+  backdate_commands(client);
   return client.sign_in(account.user, account.password).error;
 }
 

@@ -34,9 +34,13 @@ class AutomaticSignIn {
   /// While `marker` is set, the login displaces only one of its own state directory.
   explicit AutomaticSignIn(const SessionMarker* marker) : marker_(marker) {}
 
+  /// Fails with `superseded` if the account has been deleted since.
+  std::optional<Error> try_create_account(Client& client, const Account& account) const;
   std::optional<Error> try_sign_in(Client& client, const Account& account) const;
 
  private:
+  void backdate_commands(Client& client) const;
+
   const SessionMarker* marker_;
   TimePoint command_time_ = runtime::read_boot_clock();
 };

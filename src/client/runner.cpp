@@ -10,6 +10,7 @@
 #include "config/values.hpp"
 #include "crypto/user_name.hpp"
 #include "peer/call/call_id.hpp"
+#include "runtime/boot_clock_id.hpp"
 
 namespace cedarline {
 namespace {
@@ -95,7 +96,8 @@ overlay::PeerConfig make_peer_config(const ClientOptions& options) {
           .allows_direct_media = options.allows_direct_media,
           .sends_telemetry = options.sends_telemetry,
           .advertised_address = resolve_advertised_address(options),
-          .application_version = select_application_version(options)};
+          .application_version = select_application_version(options),
+          .boot_clock_id = runtime::read_boot_clock_id()};
 }
 
 /// Returns null if the application has its own codec.

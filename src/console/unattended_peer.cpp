@@ -25,14 +25,17 @@ bool run_unattended_peer(ClientOptions options, const std::filesystem::path& acc
                          const runtime::TerminationSignal& signal) {
   const client::Account account = client::load_account_file(account_file);
   const auto print_event = std::move(options.on_event);
+  std::atomic<bool> is_superseded = false;
   const auto print_refusal = [&](const Error& error) {
+    if (error.code == ErrorCode::superseded) {
+      is_superseded = true;
+    }
     print_event({.kind = EventKind::sign_in_refused,
                  .time = runtime::read_boot_clock().time_since_epoch(),
                  .user = account.user,
                  .error = error});
   };
   const client::SessionMarker marker(options.state_directory, account.user);
-  std::atomic<bool> is_superseded = false;
   options.on_event = [&, print_warning = options.on_warning](const Event& event) {
     try {
       marker.handle_event(event);

@@ -72,6 +72,8 @@ struct PeerConfig {
   /// If set, the directory lists this peer here, and not at the source of its requests.
   Address advertised_address;
   ApplicationVersion application_version = ApplicationVersion::unspecified;
+  /// Processes with the same id share the origin of their clocks. 0 is unknown.
+  std::uint64_t boot_clock_id = 0;
 };
 
 }  // namespace cedarline::overlay

@@ -215,7 +215,13 @@ Result<> CommandQueue::check_start(TimePoint now, const WaitingCommand& entry) c
       (kind == list_contacts && (next_user == nullptr || *next_user == session_.get_user_name()))) {
     return {};
   }
-  return make_wait_timeout_error(session_.is_signing_in() ? "the sign-in" : "earlier commands");
+  const bool is_signing_in = session_.is_signing_in();
+  auto error = make_wait_timeout_error(is_signing_in ? "the sign-in" : "earlier commands");
+  if (kind == call) {
+    error.value().cause =
+        is_signing_in ? CallFailureCause::directory_unavailable : CallFailureCause::timeout;
+  }
+  return error;
 }
 
 void CommandQueue::start_command(TimePoint now, WaitingCommand entry) {

@@ -174,11 +174,11 @@ void Line::handle_ring(const Event& ring) {
 }
 
 Bridge* Line::open_bridge(const Address& remote_address) {
-  auto stream = resources_.has_capacity()
-                    ? resources_.media_pool.open_stream(
-                          user_agent_, remote_address.ip,
-                          std::bind_front(&Session::send_audio_frame, &session_))
-                    : nullptr;
+  auto stream =
+      resources_.has_capacity()
+          ? resources_.media_pool.open_stream(
+                user_agent_, remote_address, std::bind_front(&Session::send_audio_frame, &session_))
+          : nullptr;
   if (!stream) {
     log_message(config_.account.user,
                 "refused a call: calls_max is reached, or no RTP port is free");

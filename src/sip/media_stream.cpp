@@ -2,6 +2,7 @@
 
 #include <sched.h>
 
+#include "base/random.hpp"
 #include "crypto/secure_random.hpp"
 #include "crypto/user_name.hpp"
 #include "runtime/sockets.hpp"
@@ -184,10 +185,10 @@ MediaPool::MediaPool(const GatewayConfig& config)
       workers_(std::min<std::size_t>(count_usable_cores(), config.calls_max)) {}
 
 std::shared_ptr<MediaStream> MediaPool::open_stream(const UserAgentConfig& user_agent,
-                                                    std::uint32_t remote_ip,
+                                                    const Address& remote_address,
                                                     MediaStream::FrameSender send_frame) {
   // The sources that receive_packets may accept.
-  const auto is_call_source = [remote_ip, &user_agent](std::uint32_t ip) {
+  const auto is_call_source = [remote_ip = remote_address.ip, &user_agent](std::uint32_t ip) {
     return ip == remote_ip || ip == INADDR_LOOPBACK || user_agent.is_trunk_source(ip);
   };
   runtime::Descriptor socket = ports_.take_socket(runtime::read_boot_clock(), is_call_source);
@@ -195,10 +196,12 @@ std::shared_ptr<MediaStream> MediaPool::open_stream(const UserAgentConfig& user_
     return nullptr;
   }
   runtime::EventLoop& loop = workers_[stream_count_++ % workers_.size()].loop;
-  const auto phone_id = user_agent.trunk_address
-                            ? 0U
-                            : static_cast<std::uint32_t>(to_underlying(
-                                  crypto::derive_user_id(user_agent.lines.front().account.user)));
+  const auto phone_id =
+      user_agent.trunk_address
+          ? 0U
+          : static_cast<std::uint32_t>(hash_integers(
+                to_underlying(crypto::derive_user_id(user_agent.lines.front().account.user)),
+                remote_address.to_integer()));
   const RtpPortPool::Lease lease =
       ports_.get_lease(runtime::get_socket_address(socket).port, phone_id);
   // Its timer belongs to `loop`, so it starts and is deleted there.

@@ -72,10 +72,10 @@ class MediaPool {
  public:
   explicit MediaPool(const GatewayConfig& config);
 
-  /// Returns null if no port is free. `remote_ip` is the one that `user_agent` signals from.
+  /// Returns null if no port is free. `remote_address` is the one that `user_agent` signals from.
   /// `send_frame` is not called after the stream's last owner has released it.
   std::shared_ptr<MediaStream> open_stream(const UserAgentConfig& user_agent,
-                                           std::uint32_t remote_ip,
+                                           const Address& remote_address,
                                            MediaStream::FrameSender send_frame);
   void handle_tick(TimePoint now) { ports_.handle_tick(now); }
   RtpPortPool& get_ports() { return ports_; }

@@ -44,8 +44,9 @@ class RtpPortPool {
   /// Returns a bound socket with an empty queue, to which no address that passes `is_call_source`
   /// has sent for silence_duration_min. The descriptor is not open if there is none.
   runtime::Descriptor take_socket(TimePoint now, const SourceFilter& is_call_source);
-  /// For the `port` that take_socket has just returned. `phone_id` identifies a phone's account,
-  /// and is 0 for a trunk. A phone's own earlier source is left out, because it may use that again.
+  /// For the `port` that take_socket has just returned. `phone_id` identifies a phone's account
+  /// and SIP address, and is 0 for a trunk. A phone's own earlier source is left out, because it
+  /// may use that again.
   Lease get_lease(std::uint16_t port, std::uint32_t phone_id = 0) const;
   /// Both do nothing once another call has taken the port.
   void store_source(const Lease& lease, const RtpSource& source);

@@ -107,6 +107,24 @@ def test_unattended_peer_that_is_killed_in_a_takeover_exits_once(network: Networ
     start_unattended_peer(network).wait_for_event("signed_in")
 
 
+def test_unattended_peer_does_not_undo_a_later_deletion(network: Network) -> None:
+    replica, = network.replicas
+    network.signal_node(replica, signal.SIGSTOP)
+    peer = start_unattended_peer(network)
+    peer.wait_for_event("sign_in_refused")
+    peer.process.send_signal(signal.SIGSTOP)
+    network.signal_node(replica, signal.SIGCONT)
+    device = network.start_peer("device")
+    wait_until(lambda: device.try_command("sign_in", user="ann",
+                                          password=make_password("ann"))["ok"])
+    device.run_command("delete_account", password=make_password("ann"))
+    peer.process.send_signal(signal.SIGCONT)
+    assert peer.process.wait(2 * DEFAULT_TIMEOUT) == SUPERSEDED_STATUS
+    reply = device.try_command("sign_in", user="ann", password=make_password("ann"))
+    assert reply["error"] == "unknown_user"
+    start_unattended_peer(network).wait_for_event("signed_in")
+
+
 @pytest.mark.parametrize("is_signed_out", [True, False])
 def test_session_that_has_ended_without_a_takeover_is_replaced(network: Network,
                                                                is_signed_out: bool) -> None:

@@ -38,13 +38,14 @@ def wait_for_rtp(receiver: socket.socket) -> None:
     wait_until(lambda: any(receive_datagrams(receiver, 0.1)))
 
 
-@pytest.mark.parametrize("has_sent_before", [True, False])
-def test_phone_that_missed_its_bye_gets_no_later_call(network: Network,
-                                                      has_sent_before: bool) -> None:
+@pytest.mark.parametrize("has_sent_before, new_user",
+                         [(True, "amy"), (False, "amy"), (True, "ann")])
+def test_phone_that_missed_its_bye_gets_no_later_call(network: Network, has_sent_before: bool,
+                                                      new_user: str) -> None:
     gateway = Gateway(network, "calls_max = 1\nrtp_ports = [20000, 20000]\n"
                       + format_phone("ann") + format_phone("amy"))
     bob = start_callee(network, "bob")
-    old_phone, new_phone = UserAgent(network, "ann"), UserAgent(network, "amy")
+    old_phone, new_phone = UserAgent(network, "ann"), UserAgent(network, new_user)
     old_socket, new_socket = open_socket(network, old_phone), open_socket(network, new_phone)
     media_address = (gateway.address[0], 20000)
     old_phone.dial("bob", body=old_phone.format_sdp(ip=PRIVATE_IP))
@@ -64,7 +65,7 @@ def test_phone_that_missed_its_bye_gets_no_later_call(network: Network,
     discard_datagrams(old_socket)
     if not has_sent_before:
         send_rtp(old_socket, media_address, [100])
-    bob.run_command("answer", call_id=bob.wait_for_event("ringing", user="amy")["call_id"])
+    bob.run_command("answer", call_id=bob.wait_for_event("ringing", user=new_user)["call_id"])
     assert new_phone.wait_for_final_response("INVITE").status == 200
     send_rtp(old_socket, media_address, [101])
     assert not any(receive_datagrams(old_socket, 0.3))

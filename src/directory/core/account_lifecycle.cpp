@@ -117,6 +117,14 @@ Account create_record(std::optional<Account> deleted, const std::string& name,
   return account;
 }
 
+// A deletion that is dated in the future got its date from a wrong clock.
+bool precedes_deletion(const proto::AccountCreation& creation, const Account& deleted) {
+  const std::int64_t deletion_time = deleted.attributes.owner_change_time();
+  return creation.has_age_seconds() &&
+         creation.unix_time() - creation.age_seconds() < deletion_time &&
+         deletion_time <= creation.unix_time() + identity_clock_skew_max.count();
+}
+
 PasswordVerifier read_verifier(const std::string& field) {
   return wire::Reader(as_byte_view(field)).read<PasswordVerifier>();
 }
@@ -165,7 +173,8 @@ PasswordVerifier select_verifier(const Account& account, std::uint64_t device_id
 bool AccountLifecycle::try_create_account(UserId user, const proto::AccountCreation& creation) {
   auto record = accounts_.find_record(user);
   if (record &&
-      (!record->attributes.is_deleted() || record->creation_id == creation.creation_id())) {
+      (!record->attributes.is_deleted() || record->creation_id == creation.creation_id() ||
+       precedes_deletion(creation, *record))) {
     return false;
   }
   Account account = create_record(std::move(record), creation.user_name(), creation.creation_id(),

@@ -148,13 +148,12 @@ bool AdminService::handle_request(TimePoint now, const Requester& requester, con
   record.set_source(to_string(requester.source.address));
   *record.mutable_operation() = request->operation();
   if (request->operation().has_sign_out() || request->operation().has_suspend_account()) {
-    // A suspension refuses every sign-in by itself, and must refuse none after its end.
-    const LogDate date = request->operation().has_sign_out()
-                             ? context_.state.get_clock().find_exact_date(now).value_or(LogDate())
-                             : LogDate();
+    const LogDate date = context_.state.get_clock().find_exact_date(now).value_or(LogDate());
     command.set_user(to_underlying(crypto::derive_user_id(request->operation().user_name())));
     command.mutable_login_revocation()->set_clock_era(date.era);
     command.mutable_login_revocation()->set_time_ns(date.time.count());
+    command.mutable_login_revocation()->set_is_suspension(
+        request->operation().has_suspend_account());
   }
   context_.propose_command(now, command, answer);
   return true;

@@ -35,19 +35,40 @@ bool try_charge_request(proto::AccountAttributes& attributes, std::int64_t unix_
   return is_allowed;
 }
 
+/// Returns the users whom one write both adds to a list and removes from it. Such a write reaches
+/// no limit, so each of those changes has taken effect.
+std::vector<UserId> list_reversed_users(const proto::ListChanges& write) {
+  std::vector<UserId> users;
+  for (const proto::ListChange& change : write.changes()) {
+    if (!change.is_removal() &&
+        std::ranges::any_of(write.changes(), [&](const proto::ListChange& other) {
+          return other.is_removal() && other.is_block_list() == change.is_block_list() &&
+                 other.user_name() == change.user_name();
+        })) {
+      users.push_back(crypto::derive_user_id(change.user_name()));
+    }
+  }
+  return users;
+}
+
 }  // namespace
 
-// Each change acts by the lists after the whole write, so only a user's last change counts.
-void InboxStore::apply_list_changes(UserId user, Account& account, const proto::Command& command) {
-  erase_answered_requests(user, account);
+// `account` holds the lists after the whole write, which show no change that it has reversed.
+void InboxStore::apply_list_changes(UserId user, Account& account, const proto::Command& command,
+                                    LogRules rules) {
+  const std::vector<UserId> reversed_users = rules >= LogRules::version_0_4
+                                                 ? list_reversed_users(command.change_lists())
+                                                 : std::vector<UserId>();
+  erase_answered_requests(user, account, reversed_users);
   std::uint32_t limited_mask = 0;
   std::uint32_t change_bit = 1;
   for (const proto::ListChange& change : command.change_lists().changes()) {
     const UserId target = crypto::derive_user_id(change.user_name());
     const bool is_addition = !change.is_block_list() && !change.is_removal();
     const bool is_revocation = change.is_block_list() != change.is_removal();
-    if (is_revocation && !account.grants_access(target)) {
-      close_request(user, target, Entry::WITHDRAWN, command.unix_time());
+    if (is_revocation &&
+        (!account.grants_access(target) || std::ranges::count(reversed_users, target) > 0)) {
+      close_request(user, target, Entry::WITHDRAWN, command.unix_time(), rules);
     } else if (is_addition && account.grants_access(target) &&
                !accounts_.grants_access(target, user) &&
                !try_send_request(user, account, target, command.unix_time())) {
@@ -58,11 +79,13 @@ void InboxStore::apply_list_changes(UserId user, Account& account, const proto::
   account.attributes.set_limited_request_mask(limited_mask);
 }
 
-void InboxStore::erase_answered_requests(UserId user, const Account& account) {
+void InboxStore::erase_answered_requests(UserId user, const Account& account,
+                                         std::span<const UserId> reversed_users) {
   proto::StoredInbox inbox = load_inbox(user);
   if (erase_entries(*inbox.mutable_requests(), [&](const Entry& request) {
         return account.has_contact(UserId{request.sender()}) ||
-               account.has_blocked(UserId{request.sender()});
+               account.has_blocked(UserId{request.sender()}) ||
+               std::ranges::count(reversed_users, UserId{request.sender()}) > 0;
       })) {
     store_inbox(user, inbox);
   }
@@ -109,12 +132,13 @@ bool InboxStore::try_send_request(UserId sender, Account& account, UserId recipi
 }
 
 void InboxStore::close_request(UserId sender, UserId recipient, Entry::RequestState state,
-                               std::int64_t unix_time) {
+                               std::int64_t unix_time, LogRules rules) {
   proto::StoredInbox inbox = load_inbox(recipient);
   auto& requests = *inbox.mutable_requests();
-  // A sender cannot evade a rejection by withdrawing just before it.
+  // Version 0.3 also rejected a withdrawn request.
   const auto request = std::find_if(requests.begin(), requests.end(), [&](const Entry& entry) {
-    return entry.sender() == to_underlying(sender) && entry.state() < state;
+    return entry.sender() == to_underlying(sender) &&
+           (rules >= LogRules::version_0_4 ? entry.state() == Entry::OPEN : entry.state() < state);
   });
   if (request == requests.end()) {
     return;

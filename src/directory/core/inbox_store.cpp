@@ -288,7 +288,8 @@ void InboxStore::apply_reports(UserId reporter, const proto::MissedCallReports& 
   }
 }
 
-bool InboxStore::apply_write(UserId user, Account& account, const proto::Command& command) {
+bool InboxStore::apply_write(UserId user, Account& account, const proto::Command& command,
+                             LogRules rules) {
   if (command.has_clear_missed_calls()) {
     if (proto::StoredInbox inbox = load_inbox(user); !inbox.missed_calls().empty()) {
       inbox.clear_missed_calls();
@@ -296,13 +297,13 @@ bool InboxStore::apply_write(UserId user, Account& account, const proto::Command
     }
   } else if (command.has_reject_request()) {
     close_request(UserId{command.reject_request()}, user, proto::StoredEntry::REJECTED,
-                  command.unix_time());
+                  command.unix_time(), rules);
   } else if (command.has_unix_time() && !command.change_lists().changes().empty()) {
     const auto get_state = [&attributes = account.attributes] {
       return std::pair(attributes.request_budget_time(), attributes.limited_request_mask());
     };
     const auto old_state = get_state();
-    apply_list_changes(user, account, command);
+    apply_list_changes(user, account, command, rules);
     return get_state() != old_state;
   }
   return false;

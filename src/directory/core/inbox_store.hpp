@@ -45,7 +45,7 @@ class InboxStore {
 
   /// The part of a write of `user` that concerns inboxes. It follows the list changes, and leaves
   /// the SessionRow of `user` as it is. Returns whether it has changed `account`.
-  bool apply_write(UserId user, Account& account, const proto::Command& command);
+  bool apply_write(UserId user, Account& account, const proto::Command& command, LogRules rules);
   /// `changes` are those of one write that have altered a list. `account` has their result.
   void record_list_changes(UserId user, const Account& account,
                            std::span<const proto::ListChange* const> changes,
@@ -65,12 +65,14 @@ class InboxStore {
                              const DialDate& dial) const;
 
   /// The next four are in contact_requests.cpp.
-  void apply_list_changes(UserId user, Account& account, const proto::Command& command);
+  void apply_list_changes(UserId user, Account& account, const proto::Command& command,
+                          LogRules rules);
   /// Returns false if a limit refuses it.
   bool try_send_request(UserId sender, Account& account, UserId recipient, std::int64_t unix_time);
   void close_request(UserId sender, UserId recipient, proto::StoredEntry::RequestState state,
-                     std::int64_t unix_time);
-  void erase_answered_requests(UserId user, const Account& account);
+                     std::int64_t unix_time, LogRules rules);
+  void erase_answered_requests(UserId user, const Account& account,
+                               std::span<const UserId> reversed_users);
 
   KeyValueStore& store_;
   const AccountStore& accounts_;

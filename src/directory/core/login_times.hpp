@@ -17,6 +17,8 @@ class LoginTimes {
     /// 0 if it is not known, as in a log of version 0.2.
     std::uint64_t installation_id = 0;
     std::uint16_t date_error_ms = 0;
+    /// The date is that of a suspension, which has ended the login.
+    bool is_suspension = false;
   };
 
   explicit LoginTimes(KeyValueStore& store) : store_(store) {}
@@ -38,6 +40,15 @@ class LoginTimes {
     store_.put_value(encode_key(user), value.get_view());
   }
 
+  void record_suspension(UserId user, const LogDate& date) {
+    store_.put_value(encode_key(user), wire::Writer()
+                                           .write(format_version, date.time.count(), date.era,
+                                                  /*installation_id=*/std::uint64_t{0},
+                                                  /*date_error_ms=*/std::uint16_t{0},
+                                                  /*is_suspension=*/std::uint8_t{1})
+                                           .get_view());
+  }
+
   void erase_date(UserId user) { store_.erase_value(encode_key(user)); }
 
   /// Returns 0 if it is not known.
@@ -54,7 +65,8 @@ class LoginTimes {
     const Duration time(reader.read<Duration::rep>());
     return Login{{reader.read<ClockEra>(), time},
                  reader.read<std::uint64_t>(),
-                 reader.read<std::uint16_t>()};
+                 reader.read<std::uint16_t>(),
+                 reader.read<std::uint8_t>() != 0};
   }
 
  private:

@@ -45,6 +45,7 @@ struct PendingAccountRequest {
   TimePoint arrival_time;
   /// If set, the request is a renewal, and only `requester` is used besides.
   std::shared_ptr<const PendingRenewal> renewal;
+  bool has_creation_age = false;
 };
 
 enum class GuessStatus : std::uint8_t { refused, charged, copy };

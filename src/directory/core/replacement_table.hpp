@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/ids.hpp"
+#include "directory/core/session_table.hpp"
 #include "directory/core/storage.hpp"
 
 namespace cedarline::directory {
@@ -22,6 +23,10 @@ class ReplacementTable {
   void add_user(Duration service_time, UserId user);
   /// The session's secret is in no state directory, so the directory still serves that session.
   void record_expiry(UserId user, std::uint64_t session_id);
+  /// Returns whether `row` has a session that is served, with or without a valid certificate.
+  bool has_served_session(const SessionRow& row) const {
+    return row.session_id != 0 || expired_sessions_.contains(row.user);
+  }
   bool is_expired_session(UserId user, std::uint64_t session_id) const;
   /// These two do nothing for a user that is not in the table.
   void extend_deadline(Duration service_time, UserId user);

@@ -198,7 +198,8 @@ void ReplicatedState::apply_roster_command(const proto::RosterCommand& command) 
   const SessionRow* row = sessions_.find_row(UserId{command.end_fence().user()});
   for (const std::uint64_t party : command.end_fence().parties()) {
     if (const SessionRow* other = sessions_.find_row(UserId{party});
-        row != nullptr && other != nullptr && other != row && other->session_id != 0) {
+        row != nullptr && other != nullptr && other != row &&
+        replacements_.has_served_session(*other)) {
       takeovers_.record_witnessed_party(*row, *other);
     }
   }
@@ -247,7 +248,7 @@ void ReplicatedState::apply_sign_in(const SignInCommand& command, std::uint8_t p
   row.previous_write_sequence = static_cast<std::uint8_t>(std::exchange(row.write_sequence, 0));
   if (stored != nullptr && stored->may_have_process() &&
       (stored->hint != LocationHint{} || pool_.get_supernode_count() > 0)) {
-    takeovers_.record_takeover(sessions_, *stored, row,
+    takeovers_.record_takeover(sessions_, replacements_, *stored, row,
                                is_resume ? std::optional(proposer_index) : std::nullopt,
                                command.certificate.has_value());
   } else if (stored != nullptr && !is_resume && pool_.get_supernode_count() > 0) {
@@ -356,9 +357,11 @@ void ReplicatedState::apply_revoking_command(TimePoint now, const proto::Command
   if (const LogDate date{clock_.get_era(), Duration(revocation.time_ns())};
       revocation.clock_era() != 0 && revocation.clock_era() == date.era &&
       (!login || login->date < date)) {
-    login = {.date = date};
+    login = {.date = date, .is_suspension = revocation.is_suspension()};
   }
-  if (login) {
+  if (login && login->is_suspension) {
+    login_times_.record_suspension(user, login->date);
+  } else if (login) {
     login_times_.record_login(user, login->date, /*installation_id=*/0, login->date_error_ms);
   }
 }
@@ -553,7 +556,8 @@ std::uint32_t ReplicatedState::revoke_login(UserId user, const Account& account)
   }
   row.has_unread_inbox = inboxes_.has_unread_entries(user) ? 1 : 0;
   if (replaced.may_have_process()) {
-    takeovers_.record_takeover(sessions_, replaced, row, std::nullopt, /*has_certificate=*/true);
+    takeovers_.record_takeover(sessions_, replacements_, replaced, row, std::nullopt,
+                               /*has_certificate=*/true);
   } else if (stored != nullptr && pool_.get_supernode_count() > 0) {
     takeovers_.record_login_after_sign_out(row);
   }
@@ -677,7 +681,7 @@ void ReplicatedState::apply_write(SessionRow& row, const proto::Command& command
     account.advance_presence_key(std::max(account.version_offset, version_offsets_.minimum));
   }
   is_changed |= account.list_version != old_list_version;
-  is_changed |= inboxes_.apply_write(row.user, account, command);
+  is_changed |= inboxes_.apply_write(row.user, account, command, rules_);
   if (command.has_update_profile() && account.display_name != command.update_profile()) {
     account.display_name = command.update_profile();
     is_changed = true;

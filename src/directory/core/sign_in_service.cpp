@@ -238,6 +238,10 @@ bool SignInService::handle_password_request(TimePoint now, const Requester& requ
   command.mutable_create_account()->set_ends_session(true);
   command.mutable_create_account()->set_unix_time(context_.host.read_unix_time());
   command.mutable_create_account()->set_password_salt(request->password_salt());
+  if (request->has_creation_age_seconds()) {
+    command.mutable_create_account()->set_age_seconds(request->creation_age_seconds());
+    pending.has_creation_age = true;
+  }
   ++context_.statistics.write_count;
   context_.propose_command(now, command, std::move(pending));
   return true;
@@ -336,10 +340,15 @@ void SignInService::answer_account_request(TimePoint now, const PendingAccountRe
     if (account && account->creation_id == pending.device_id) {
       context_.sender.send_response(pending.requester, {});
     } else {
-      const bool needs_token =
-          !account && context_.state.get_settings().get_values().requires_sign_up_token();
-      context_.sender.send_failure(
-          pending.requester, {needs_token ? ErrorCode::token_required : ErrorCode::account_exists});
+      ErrorCode code = ErrorCode::account_exists;
+      if (!account && context_.state.get_settings().get_values().requires_sign_up_token()) {
+        code = ErrorCode::token_required;
+      } else if (!account && pending.has_creation_age &&
+                 context_.state.get_accounts().was_deleted(
+                     crypto::derive_user_id(pending.user_name))) {
+        code = ErrorCode::superseded;
+      }
+      context_.sender.send_failure(pending.requester, {code});
     }
     return;
   }
@@ -366,8 +375,8 @@ void SignInService::answer_challenge_request(TimePoint now, const PendingAccount
   const bool is_owner = row != nullptr && row->owner_id == owner_id;
   const std::uint64_t installation_id = pending.challenge_request.installation_id();
   std::optional<StoredLogin> stored;
-  if (const auto login = context_.state.get_login_times().find_login(device.user);
-      login && !is_owner && (installation_id == 0 || installation_id != login->installation_id)) {
+  const auto login = context_.state.get_login_times().find_login(device.user);
+  if (login && !is_owner && (installation_id == 0 || installation_id != login->installation_id)) {
     stored = {login->date, context_.state.get_clock().find_missed_time(login->date.era),
               login->date_error_ms * 1ms};
   }
@@ -376,9 +385,13 @@ void SignInService::answer_challenge_request(TimePoint now, const PendingAccount
     request.set_command_age_ms(request.command_age_ms() % (yielding_age_offset / 1ms));
   }
   const Duration hold_time = now - pending.arrival_time;
-  const auto date =
-      date_command({exact_now->era, exact_now->time - hold_time},
-                   std::min(hold_time, context_.proposer.get_clock_skew_max()), request, stored);
+  const LogDate arrival{exact_now->era, exact_now->time - hold_time};
+  const Duration skew = std::min(hold_time, context_.proposer.get_clock_skew_max());
+  auto date = date_command(arrival, skew, request, stored);
+  // A suspension leaves no login to displace, so it refuses only a provably earlier command.
+  if (stored && login->is_suspension && (date || date.error() != ErrorCode::superseded)) {
+    date = date_command(arrival, skew, request, std::nullopt);
+  }
   if (!date) {
     context_.sender.send_failure(pending.requester, {date.error()});
     return;

@@ -101,8 +101,9 @@ std::vector<UserId> TakeoverTable::list_parties(UserId user) const {
   return parties;
 }
 
-void TakeoverTable::record_takeover(const SessionTable& sessions, const SessionRow& replaced,
-                                    const SessionRow& row,
+void TakeoverTable::record_takeover(const SessionTable& sessions,
+                                    const ReplacementTable& replacements,
+                                    const SessionRow& replaced, const SessionRow& row,
                                     std::optional<std::uint8_t> resume_proposer_index,
                                     bool has_certificate) {
   const NewSession session{row.user, row.get_epoch(), row.get_login_tag()};
@@ -121,7 +122,7 @@ void TakeoverTable::record_takeover(const SessionTable& sessions, const SessionR
                       has_certificate);
   for (const UserId party : parties) {
     if (const SessionRow* other = sessions.find_row(party);
-        other != nullptr && other->session_id != 0) {
+        other != nullptr && replacements.has_served_session(*other)) {
       add_stored_takeover(
           {.session = session, .recipient = party, .hint = other->hint, .has_parties = true},
           has_certificate);

@@ -5,6 +5,7 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
+#include "directory/core/replacement_table.hpp"
 #include "directory/core/session_table.hpp"
 #include "protocol/directory/takeover_notice.hpp"
 
@@ -41,9 +42,9 @@ class TakeoverTable {
 
   void record_call(UserId user, UserId party);
   /// `has_certificate` is false for a command of version 0.2, whose items have no process counter.
-  void record_takeover(const SessionTable& sessions, const SessionRow& replaced,
-                       const SessionRow& row, std::optional<std::uint8_t> resume_proposer_index,
-                       bool has_certificate);
+  void record_takeover(const SessionTable& sessions, const ReplacementTable& replacements,
+                       const SessionRow& replaced, const SessionRow& row,
+                       std::optional<std::uint8_t> resume_proposer_index, bool has_certificate);
   /// The tickets of earlier sessions outlast a sign-out, so the presence index needs this notice.
   void record_login_after_sign_out(const SessionRow& row);
   /// Witnesses have named `party` as that of a session that `row` has replaced.

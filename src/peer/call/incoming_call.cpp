@@ -208,6 +208,11 @@ void IncomingCall::update_stage(Schedule& schedule) {
     connect_call(now);
     return;
   }
+  // A witness permit outlasts the reply deadline.
+  if (get_stage() == Stage::ringing && answer_command_ &&
+      schedule.is_due(answer_time_ + command_timeout)) {
+    end_ring(now, call::EndState::CONNECTION_LOST);
+  }
   // A replayed invite costs the directory one request.
   if (get_stage() != Stage::ended &&
       (is_new_ || connection->is_confirmed() || !permits_.has_requested())) {

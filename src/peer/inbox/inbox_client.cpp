@@ -131,6 +131,7 @@ void InboxClient::handle_change(TimePoint now, overlay::Change change) {
     reporter_.load_queue(now);
   } else if (change == shutdown_requested) {
     is_shutting_down_ = true;
+    reporter_.commit_queue(now);
     exit_deadline_ = now + exit_delay_max;
   } else if (change == route_changed) {
     reporter_.schedule_request(now);

@@ -24,19 +24,22 @@ std::int64_t to_unix_time(const overlay::Context& context, TimePoint time) {
 
 }  // namespace
 
-// The peer's clock may have restarted, so only the wall clock can date a stored report.
+// The wall clock may have been stepped, so it dates a stored report only after a reboot.
 void MissedCallReporter::load_queue(TimePoint now) {
   const auto record = context_.state_store.load_record(overlay::StateKey::missed_calls);
   const auto stored = record ? wire::parse_message<pb::StoredReports>(*record) : std::nullopt;
   if (!stored || stored->format_version() != format_version) {
     return;
   }
-  const std::int64_t unix_time =
-      stored->has_wall_clock_times() ? to_unix_time(context_, now) : now.time_since_epoch() / 1s;
+  const bool is_same_boot =
+      stored->boot_clock_id() != 0 && stored->boot_clock_id() == context_.config.boot_clock_id;
+  const std::int64_t current_time = stored->has_wall_clock_times() && !is_same_boot
+                                        ? to_unix_time(context_, now)
+                                        : now.time_since_epoch() / 1s;
   for (const pb::StoredReports::Report& report : stored->reports()) {
     const std::chrono::seconds age(
-        unix_time -
-        std::clamp(report.unix_time(), unix_time - directory::report_age_max.count(), unix_time));
+        current_time - std::clamp(is_same_boot ? report.boot_time() : report.unix_time(),
+                                  current_time - directory::report_age_max.count(), current_time));
     if (report.reason() <= to_underlying(MissedCallReason::no_answer) &&
         report.reporter() != report.other_user() && queue_.size() < queue_size_max) {
       queue_.push_back(
@@ -52,6 +55,7 @@ Bytes MissedCallReporter::encode_queue() const {
   pb::StoredReports stored;
   stored.set_format_version(format_version);
   stored.set_has_wall_clock_times(true);
+  stored.set_boot_clock_id(context_.config.boot_clock_id);
   for (const auto& [reporter, dial] : queue_) {
     pb::StoredReports::Report& report = *stored.add_reports();
     report.set_reporter(to_underlying(reporter));
@@ -61,6 +65,7 @@ Bytes MissedCallReporter::encode_queue() const {
     report.set_dial_id(dial.dial_id);
     report.set_reason(to_underlying(dial.reason));
     report.set_unix_time(to_unix_time(context_, dial.time));
+    report.set_boot_time(dial.time.time_since_epoch() / 1s);
   }
   return queue_.empty() ? Bytes() : wire::serialize_message(stored);
 }
@@ -68,6 +73,16 @@ Bytes MissedCallReporter::encode_queue() const {
 void MissedCallReporter::store_queue() {
   queue_.shrink_to_fit();
   context_.state_store.queue_record(overlay::StateKey::missed_calls, encode_queue());
+}
+
+void MissedCallReporter::commit_queue(TimePoint now) {
+  if (queue_.empty()) {
+    return;
+  }
+  ++open_write_count_;
+  context_.state_store.commit_record(now, overlay::StateKey::missed_calls, encode_queue(),
+                                     now + command_timeout,
+                                     [this](TimePoint, const Result<>&) { --open_write_count_; });
 }
 
 void MissedCallReporter::add_dial(TimePoint now, const overlay::MissedDial& dial) {
@@ -88,10 +103,7 @@ void MissedCallReporter::add_dial(TimePoint now, const overlay::MissedDial& dial
     queue_.erase(directory::select_evicted_call(
         queue_, [](const Report& report) { return to_underlying(report.dial.other_user); }));
   }
-  ++open_write_count_;
-  context_.state_store.commit_record(now, overlay::StateKey::missed_calls, encode_queue(),
-                                     now + command_timeout,
-                                     [this](TimePoint, const Result<>&) { --open_write_count_; });
+  commit_queue(now);
   if (dial.state == State::final && (failure_count_ == 0 || send_time_ == no_deadline)) {
     send_time_ = now;
     // At once, so that it precedes a list_missed_calls or a sign_out that follows the call.

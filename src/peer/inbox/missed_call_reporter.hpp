@@ -16,6 +16,8 @@ class MissedCallReporter : public DeletionChecker::Owner {
       : context_(context), session_(session) {}
 
   void load_queue(TimePoint now);
+  /// Stores the queued reports, if any, dated by the present wall clock.
+  void commit_queue(TimePoint now);
   /// Replaces the open report of `dial`. Adds none without a session.
   void add_dial(TimePoint now, const overlay::MissedDial& dial);
   /// Erases those of the dials up to `time`.

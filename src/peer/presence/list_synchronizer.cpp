@@ -348,7 +348,7 @@ void ListSynchronizer::handle_change_result(TimePoint now, CommandKind kind,
 bool ListSynchronizer::is_block_uncertain(UserId user) const {
   return cache_.is_block_open(user) ||
          book_.has_unconfirmed_change(CommandKind::block_user, user) ||
-         book_.has_unconfirmed_change(CommandKind::unblock_user, user);
+         (book_.is_blocked(user) && book_.has_unconfirmed_change(CommandKind::unblock_user, user));
 }
 
 // An uncertain call policy concerns no contact, and an uncertain contact only the policy

@@ -52,6 +52,9 @@ void AccountCommands::set_password(TimePoint now, CommandId id, const Command& c
       return;
     }
     request.set_create_account(proof->data(), proof->size());
+    if (context_.sign_in_time_max != no_deadline) {
+      request.set_creation_age_seconds((now - context_.sign_in_time_max) / 1s);
+    }
     DirectoryRequest creation = prepare_request(pending, wire::serialize_message(request));
     creation.token = reservation.token;
     client_.send_request(

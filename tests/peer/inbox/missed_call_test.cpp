@@ -399,6 +399,31 @@ TEST_F(MissedCallTest, QueuedReportIsDatedByTheWallClockAfterAReboot) {
   }
 }
 
+TEST_F(MissedCallTest, QueuedReportKeepsItsDateAfterACorrectionOfTheWallClock) {
+  for (const bool is_rebooted : {false, true}) {
+    bob->kill_process();
+    bob->config.boot_clock_id = 1;
+    bob->wall_clock_offset = 1000h;
+    start_peer(bob);
+    cut_off_peer(*bob);
+    const std::int64_t dial_time = cluster.get_unix_time();
+    ASSERT_EQ(dial(bob, "ann"), ErrorCode::unreachable);
+    bob->wall_clock_offset = 1001h;
+    if (is_rebooted) {
+      bob->request_shutdown();
+      network.run_for(1s);
+      bob->config.boot_clock_id = 2;
+    }
+    bob->kill_process();
+    network.filter = nullptr;
+    start_peer(bob);
+    network.run_for(30s);
+    EXPECT_NEAR(
+        get_last_event(ann, EventKind::missed_call).missed_call.time.time_since_epoch().count(),
+        dial_time, 2);
+  }
+}
+
 TEST_F(MissedCallTest, RingOutlastsAStepOfTheWallClockOnlyWithANewPermit) {
   ring_ann();
   ann->wall_clock_offset += 1h;

@@ -143,6 +143,21 @@ TEST_F(PasswordChangeTest, OperatorsSignOutEndsTheSessionOfAnExpiredCertificate)
   EXPECT_EQ(get_account("ann").display_name, "");
 }
 
+TEST_F(PasswordChangeTest, SessionOfAnExpiredCertificateHearsOfItsPartysTakeover) {
+  change_password_during_call();
+  ASSERT_EQ(get_outcome(bob_->run_command({.kind = set_presence, .presence = Presence::invisible})),
+            ok);
+  cut_ann_off_from_directory();
+  network.run_for(replacement_timeout + 2s);
+  ASSERT_EQ(get_stored_login_epoch(), 2);
+  network.filter = [this](const Packet& packet) {
+    return packet.destination.address != bob_->host.address || packet.source == ann_->host.address;
+  };
+  add_user("bob");
+  network.run_for(2s);
+  EXPECT_EQ(ann_->count_events(EventKind::call_ended), 1);
+}
+
 TEST_F(PasswordChangeTest, TakeoverEndsTheCallOfAnExpiredCertificate) {
   change_password_during_call();
   cut_ann_off_from_directory();

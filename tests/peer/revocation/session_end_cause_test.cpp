@@ -77,6 +77,18 @@ TEST_F(SessionEndCauseTest, RetriedSignInDoesNotUndoALaterSignOutByTheOperator) 
   EXPECT_EQ(get_outcome(other_device.run_command(make_sign_in("ann"))), ok);
 }
 
+TEST_F(SessionEndCauseTest, SignInFromBeforeASuspensionIsRefusedAfterItsEnd) {
+  WholePeer& other_device = add_peer();
+  cut_off_peer(other_device);
+  ASSERT_EQ(get_outcome(other_device.run_command(make_sign_in("ann"))), ErrorCode::unavailable);
+  ASSERT_TRUE(admin.run_operation(&Operation::mutable_suspend_account, "ann"));
+  ASSERT_TRUE(admin.run_operation(&Operation::mutable_reinstate_account, "ann"));
+  network.filter = nullptr;
+  EXPECT_FALSE(wait_until_signed_in(other_device, 1min));
+  EXPECT_EQ(get_last_refusal(other_device), ErrorCode::superseded);
+  EXPECT_EQ(get_outcome(other_device.run_command(make_sign_in("ann"))), ok);
+}
+
 TEST_F(SessionEndCauseTest, SignInFromJustAfterALongSuspensionBeganSucceedsAtItsEnd) {
   network.run_for(1min);
   ASSERT_TRUE(admin.run_operation(&Operation::mutable_suspend_account, "ann"));
