@@ -55,6 +55,7 @@ class SupernodeHost {
   virtual std::uint32_t get_supernode_count() const = 0;
   /// Returns about when that estimate arrived.
   virtual TimePoint get_supernode_count_time() const { return TimePoint::min(); }
+  virtual bool is_directory_silent() const { return false; }
 
   /// Returns whether CPU time is so short that bulk presence work must wait.
   virtual bool should_defer_presence(TimePoint /*now*/) const { return false; }

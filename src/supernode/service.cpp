@@ -22,7 +22,7 @@ struct Service::Components {
         relay(context, host),
         call_router(
             context, host, relay,
-            [this](UserId user) { return presence_index.find_invisible_attachments(user); }),
+            [this](UserId user) { return presence_index.find_unlisted_attachments(user); }),
         presence_index(context, host) {}
 
   overlay::Observer& observer;

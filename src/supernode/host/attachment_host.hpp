@@ -92,6 +92,7 @@ class AttachmentHost final : public overlay::SupernodeHost {
   std::optional<Address> select_other_relay() override;
   std::uint32_t get_supernode_count() const override;
   TimePoint get_supernode_count_time() const override { return supernode_count_time_; }
+  bool is_directory_silent() const override { return is_directory_silent_; }
   bool should_defer_presence(TimePoint now) const override {
     return queue_delay_meter_.should_defer_presence(now);
   }

@@ -291,6 +291,16 @@ overlay::AddressList MemberService::find_invisible_attachments(UserId user) {
   return entry != nullptr ? list_attachments(*entry->record) : overlay::AddressList();
 }
 
+overlay::AddressList MemberService::find_former_attachments(UserId user) const {
+  overlay::AddressList attachments;
+  for (const Lease lease : store_.find_former_leases(user)) {
+    if (lease != Lease{} && membership_.is_member(get_address(lease))) {
+      attachments.push_back(get_address(lease));
+    }
+  }
+  return attachments;
+}
+
 bool MemberService::send_broadcast(TimePoint now) {
   if (broadcast_repair_.send_request(now)) {
     return true;

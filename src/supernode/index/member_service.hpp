@@ -29,6 +29,8 @@ class MemberService final : private Feed::Owner {
   const RecordTable& get_records() const override { return store_.get_records(); }
   /// Returns the attachments of `user` if it is invisible, and otherwise none.
   overlay::AddressList find_invisible_attachments(UserId user);
+  /// Returns the live supernodes among the last attachments of a visible user that has stopped.
+  overlay::AddressList find_former_attachments(UserId user) const;
 
  private:
   /// What other members are sent: invisible records too.

@@ -45,6 +45,14 @@ overlay::AddressList PresenceIndex::find_invisible_attachments(UserId user) {
   return node_ ? node_->member.find_invisible_attachments(user) : overlay::AddressList();
 }
 
+// While the directory answers, its location hint sends callers to a device that restarts.
+overlay::AddressList PresenceIndex::find_unlisted_attachments(UserId user) {
+  const overlay::AddressList attachments = find_invisible_attachments(user);
+  return attachments.empty() && node_ && host_.is_directory_silent()
+             ? node_->member.find_former_attachments(user)
+             : attachments;
+}
+
 PresenceIndex::Statistics PresenceIndex::get_statistics() const {
   return {.group_count = std::size_t{1} << node_->membership.get_depth(),
           .supernode_count = node_->membership.get_member_count(),

@@ -35,6 +35,9 @@ class PresenceIndex final : public overlay::SupernodeComponent {
 
   /// As a member of the user's group: the attachments of `user` if it is invisible.
   overlay::AddressList find_invisible_attachments(UserId user);
+  /// Returns where to forward a signal for a user that no lookup finds: to the attachments of an
+  /// invisible one, or to those at which one that has stopped may return.
+  overlay::AddressList find_unlisted_attachments(UserId user);
   Statistics get_statistics() const;
 
  private:

@@ -24,6 +24,15 @@ const RecordEntry* ReplicaStore::find_visible_entry(UserId user) const {
              : last_visible_records_.find_entry(user);
 }
 
+Leases ReplicaStore::find_former_leases(UserId user) const {
+  const RecordEntry* entry = records_.find_entry(user);
+  if (entry == nullptr) {
+    return former_attachments_.find_leases(user);
+  }
+  const Record& record = *entry->record;
+  return record.version.is_detached() && !record.is_invisible() ? record.body.leases : Leases{};
+}
+
 const RecordEntry* ReplicaStore::find_verified_entry(UserId user) {
   RecordEntry* entry = records_.find_entry(user);
   if (entry == nullptr || entry->is_verified) {
@@ -85,6 +94,9 @@ bool ReplicaStore::store_record(TimePoint now, const Sender& sender, Update upda
         {.record = held->record, .is_hidden = true, .unused_count = held->unused_count});
   } else if (!update.record.is_invisible()) {
     last_visible_records_.erase_entry(user);
+  }
+  if (held == nullptr) {
+    former_attachments_.erase_leases(user);
   }
   RecordEntry entry{.record = share_record(context_.record_pool, update.record),
                     .is_verified = is_verified};
@@ -181,6 +193,9 @@ bool ReplicaStore::age_entry(TimePoint now, RecordEntry& entry) {
     return false;
   }
   if (entry.unused_count >= (is_foreign ? lapse_sweep_count / 2 : erasure_sweep_count)) {
+    if (!is_foreign && !record.is_invisible()) {
+      former_attachments_.add_leases(now, user, record.body.leases);
+    }
     handle_change(user, &entry, nullptr);
     return true;
   }
@@ -193,6 +208,7 @@ void ReplicaStore::sweep_records(TimePoint now, bool is_aging,
                                  absl::FunctionRef<void(const Record&)> visit_live_record) {
   range_ = membership_.get_hosted_range();
   if (is_aging) {
+    former_attachments_.erase_expired(now);
     last_visible_records_.erase_entries_if(
         {}, [](RecordEntry& entry) { return entry.unused_count++ >= erasure_sweep_count; });
   }

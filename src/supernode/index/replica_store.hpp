@@ -6,6 +6,7 @@
 
 #include "base/shared_rate_limiter.hpp"
 #include "supernode/index/feed.hpp"
+#include "supernode/index/former_attachment_table.hpp"
 #include "supernode/index/membership.hpp"
 
 namespace cedarline::presence {
@@ -36,6 +37,10 @@ class ReplicaStore {
   /// For pollers and lookups. An invisible user appears to have signed out when it turned
   /// invisible, whatever it has published since.
   const RecordEntry* find_visible_entry(UserId user) const;
+
+  /// Returns the leases of the last record of `user` if that was visible, and is detached or
+  /// erased. They may be forged.
+  Leases find_former_leases(UserId user) const;
 
   /// Stores the record in `update` if it is newer, applicable and not found forged. `sender` is
   /// charged for the verification; account 0 for a repair, which this member has requested.
@@ -80,6 +85,7 @@ class ReplicaStore {
   RecordTable records_;
   /// The records that invisible ones have replaced, hidden, until they expire like detached ones.
   RecordTable last_visible_records_;
+  FormerAttachmentTable former_attachments_;
   Range range_;
   Digests digests_{};
   SharedRateLimiter verification_limiter_;

@@ -4,6 +4,8 @@
 //
 // A signal for an invisible user draws the notice for an absent one, and is passed on all the same:
 // to the client, or by a member of its index group to its attachments. Only the client replies.
+// Without the directory, a member also passes it to the former attachments of a user that has
+// stopped, which hold it for the device's restart.
 #pragma once
 
 #include <deque>
@@ -20,7 +22,7 @@ namespace cedarline::supernode {
 
 class CallRouter final : public overlay::SupernodeComponent, private link::Handler {
  public:
-  /// Returns the attachments of an invisible user whose record this supernode holds, or none.
+  /// See PresenceIndex::find_unlisted_attachments.
   using InvisibleUserLocator = std::function<overlay::AddressList(UserId user)>;
 
   CallRouter(
