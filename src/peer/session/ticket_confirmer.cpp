@@ -11,6 +11,11 @@ constexpr Duration resume_overdue_delay = 700ms;
 /// The witnesses are asked if the directory's confirmation takes longer.
 constexpr Duration validation_overdue_delay = 500ms;
 constexpr auto validation_hedge_schedule = std::to_array<TransmissionStep>({{250ms}, {}});
+/// A directory that has booked the resume is busy, not absent, and the pool is then busy too.
+constexpr Duration booked_validation_overdue_delay = 2s;
+constexpr auto booked_validation_schedule = std::to_array<TransmissionStep>({{250ms}, {750ms}, {}});
+/// From the grant. A later attachment shows a storm, as an overdue resume does.
+constexpr Duration attachment_overdue_delay = 2s;
 /// The list is stored by then, and a series of blocks shares one request.
 constexpr Duration block_confirmation_delay = 1s;
 constexpr Backoff retry_backoff{.initial = 1s, .maximum = 30s};
@@ -27,9 +32,9 @@ void TicketConfirmer::handle_change(TimePoint now, overlay::Change change) {
   if (change == signed_in || change == signed_out || change == superseded) {
     ++session_count_;
     failure_count_ = 0;
-    request_time_ = no_deadline;
+    request_time_ = window_start_time_ = no_deadline;
     overdue_time_ = now + resume_overdue_delay;
-    is_attached_ = is_shown_ = has_asked_directory_ = false;
+    is_attached_ = is_shown_ = has_asked_directory_ = is_validation_overdue_ = false;
   }
   if (session == nullptr) {
     if (change == superseded && session_.get_unexplained_ticket() != nullptr) {
@@ -47,28 +52,48 @@ void TicketConfirmer::handle_change(TimePoint now, overlay::Change change) {
   }
 }
 
-// An overdue resume shows a storm, in which the pool's size understates the number of clients.
 void TicketConfirmer::schedule_background_request(TimePoint now) {
+  request_time_ = no_deadline;
+  window_start_time_ = now + attachment_overdue_delay;
+}
+
+// In a storm, the pool's size understates the number of clients.
+void TicketConfirmer::start_background_window(TimePoint now) {
+  window_start_time_ = no_deadline;
+  if (is_shown_) {
+    return;
+  }
   const std::uint32_t supernode_count =
-      has_asked_directory_
+      has_asked_directory_ || route_state_ == overlay::NoticeRoute::State::detached
           ? supernodes_per_roster
           : std::clamp(session_.get_supernode_count_at_grant(), 1U, supernodes_per_roster);
   request_time_ =
-      now + random_.draw_duration({}, supernode_count * background_window_per_supernode);
+      std::min(request_time_,
+               now + random_.draw_duration({}, supernode_count * background_window_per_supernode));
 }
 
 void TicketConfirmer::handle_timeout(TimePoint now) {
+  if (window_start_time_ <= now) {
+    start_background_window(now);
+  }
+  if (request_time_ > now) {
+    return;
+  }
   request_time_ = no_deadline;
-  if (session_.get_session() == nullptr || session_.is_session_reported() || is_directory_silent_ ||
-      std::exchange(has_asked_directory_, true)) {
+  const bool is_booked = session_.is_waiting_for_slot();
+  const bool is_directory_silent =
+      route_state_ == overlay::NoticeRoute::State::directory_silent && !is_booked;
+  if (session_.get_session() == nullptr || session_.is_session_reported() || is_directory_silent ||
+      std::exchange(is_validation_overdue_, true)) {
     ask_witnesses(now);
     return;
   }
   // A read needs no sign-in slot, and costs the directory far less than 31 signatures cost the
   // pool.
-  request_time_ = now + validation_overdue_delay;
+  has_asked_directory_ = true;
+  request_time_ = now + (is_booked ? booked_validation_overdue_delay : validation_overdue_delay);
   session_.validate_ticket(
-      now, validation_hedge_schedule,
+      now, is_booked ? TransmissionSchedule(booked_validation_schedule) : validation_hedge_schedule,
       [this, session_count = session_count_](TimePoint time,
                                              const Result<overlay::DeviceState>& current) {
         if (current && session_count == session_count_ && !session_.is_session_reported()) {
@@ -78,9 +103,7 @@ void TicketConfirmer::handle_timeout(TimePoint now) {
 }
 
 void TicketConfirmer::handle_validation(TimePoint now, const overlay::DeviceState& current) {
-  if (!is_shown_) {
-    schedule_background_request(now);
-  }
+  schedule_background_request(now);
   if (current.invisibility_version > privacy_.get_invisibility_version()) {
     privacy_.handle_lost_invisibility(now);
   }
@@ -126,6 +149,7 @@ void TicketConfirmer::handle_result(TimePoint now, const Result<>& result) {
   } else if (result.error().code == ErrorCode::stale_state) {
     session_.handle_second_process(now);
   } else if (!session_.is_session_reported()) {
+    is_validation_overdue_ = false;
     request_time_ = now + retry_backoff.draw_delay(random_, failure_count_++, 0.5);
   }
 }

@@ -15,6 +15,7 @@ using overlay::WitnessPermit;
 using witness::Verdict;
 
 constexpr Duration retransmit_interval_min = 100ms;
+constexpr Duration retransmit_interval_max = 1s;
 /// Witnesses sync a confirmation, and each transmission costs a supernode five times a permit's.
 constexpr Duration confirmation_interval_min = 1500ms;
 constexpr Backoff repetition_backoff{20s, 30min};
@@ -136,6 +137,7 @@ void WitnessClient::send_inquiry(TimePoint now, Request& request) {
                         payload.get_view(), request.deadline);
   }
   request.last_send_time = now;
+  request.send_count += list_supernodes(request).empty() ? 0 : 1;
   request.send_time = list_supernodes(request).empty()
                           ? no_deadline
                           : now + compute_retransmit_interval(now, request);
@@ -152,7 +154,10 @@ Duration WitnessClient::compute_retransmit_interval(TimePoint now, const Request
     interval = std::max(interval + context_.links.get_typical_rtt().get_rtt(),
                         request.inquiry.proof ? confirmation_interval_min : Duration{});
   }
-  return std::max(interval, retransmit_interval_min);
+  // Once every attachment has been asked, a further copy has no new path to gain.
+  interval = std::max(interval, retransmit_interval_min);
+  return Backoff{interval, std::max(interval, retransmit_interval_max)}.get_limit(
+      std::max(request.send_count - int{attachments_max}, 0));
 }
 
 void WitnessClient::handle_message(TimePoint now, const link::Message& message) {

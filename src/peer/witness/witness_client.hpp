@@ -44,6 +44,7 @@ class WitnessClient final : public overlay::Component,
     TimePoint send_time;
     std::optional<TimePoint> first_send_time;
     TimePoint last_send_time;
+    int send_count = 0;
     std::vector<Source> sources;
     /// Set for a confirmation that continues until a fence's quorum has it.
     std::optional<int> repetition_count;

@@ -43,6 +43,10 @@ class TicketConfirmerTest : public testing::Test,
     }
   }
 
+  void set_route_state(overlay::NoticeRoute::State state) {
+    confirmer_->handle_notice_route_changed(network.now, {state});
+  }
+
   Confirmation get_confirmation() { return device_.get_session().get_session()->confirmation; }
 
   SessionDevice& device_ = add_signed_in_device("ann");
@@ -102,6 +106,47 @@ TEST_F(TicketConfirmerTest, GrantedSessionShowsItsCounterToo) {
   run_for(10s);
   EXPECT_EQ(get_confirmation(), Confirmation::directory);
   EXPECT_EQ(shown_epochs_, std::vector{make_epoch(1, 1)});
+}
+
+TEST_F(TicketConfirmerTest, GrantedSessionThatFindsNoSupernodeTakesTheWindowOfAStorm) {
+  set_route_state(overlay::NoticeRoute::State::detached);
+  network.filter = nullptr;
+  run_for(30s);
+  ASSERT_EQ(get_confirmation(), Confirmation::directory);
+  EXPECT_TRUE(shown_epochs_.empty());
+  run_for(42min);
+  EXPECT_EQ(shown_epochs_.size(), 1);
+}
+
+TEST_F(TicketConfirmerTest, DirectoryIsAskedAgainAfterTheWitnessesHaveFailed) {
+  set_route_state(overlay::NoticeRoute::State::intact);
+  answer_ = make_error(ErrorCode::unavailable, "no quorum");
+  run_for(1500ms);
+  ASSERT_EQ(shown_epochs_.size(), 1);
+  network.filter = [](const Packet& packet) {
+    return !directory::has_type(packet.datagram, directory::DatagramType::resume_request);
+  };
+  run_for(10s);
+  EXPECT_TRUE(device_.is_signed_in());
+  EXPECT_EQ(shown_epochs_.size(), 1);
+}
+
+TEST_F(TicketConfirmerTest, SlowDirectoryThatHasBookedTheResumeSparesTheWitnesses) {
+  network.filter = [this](Packet& packet) {
+    packet.extra_delay = cluster.is_replica(packet.destination.address) ? 1200ms : 0ms;
+    if (!directory::has_type(packet.datagram, directory::DatagramType::resume_request)) {
+      return true;
+    }
+    wire::Writer refusal;
+    directory::write_refusal(
+        refusal, directory::parse_request(packet.datagram).value().header.nonce, 1min, {});
+    network.send_packet(
+        {packet.destination.address, {packet.source}, to_bytes(refusal.get_view())});
+    return false;
+  };
+  run_for(10s);
+  EXPECT_EQ(get_confirmation(), Confirmation::ticket);
+  EXPECT_TRUE(shown_epochs_.empty());
 }
 
 TEST_F(TicketConfirmerTest, VetoEndsTheSessionUntilTheDirectoryHasReplacedItsCertificate) {

@@ -131,6 +131,17 @@ TEST_F(GatheringTest, SurvivesTheLossOfATenthOfAllDatagrams) {
   }
 }
 
+TEST_F(GatheringTest, UnansweredRequestBacksOff) {
+  measure_permit();
+  int datagram_count = 0;
+  network.filter = [&](const Packet& packet) {
+    datagram_count += packet.source == callee.host.address ? 1 : 0;
+    return packet.destination.address != callee.host.address;
+  };
+  EXPECT_FALSE(request_permit(callee));
+  EXPECT_LE(datagram_count, 40);
+}
+
 TEST_F(GatheringTest, WaitsForAFirstAttachment) {
   const overlay::AddressList attachments = callee.attachments;
   callee.attachments.clear();
