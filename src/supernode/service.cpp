@@ -20,9 +20,8 @@ struct Service::Components {
   Components(overlay::Context& context, overlay::SupernodeHost& host)
       : observer(context.observer),
         relay(context, host),
-        call_router(
-            context, host, relay,
-            [this](UserId user) { return presence_index.find_unlisted_attachments(user); }),
+        call_router(context, host, relay,
+                    [this](UserId user) { return presence_index.find_unlisted_attachments(user); }),
         presence_index(context, host) {}
 
   overlay::Observer& observer;
