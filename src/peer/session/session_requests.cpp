@@ -312,7 +312,10 @@ void Session::store_presence(TimePoint now, Presence presence,
     if (presence == Presence::invisible && (!has_grant() || active_->presence_failure_count > 0)) {
       context_.broadcast.handle_change(now, overlay::Change::invisibility_unstored);
     }
-    if (has_grant() && !active_->is_storing_presence) {
+    // Only the grant shows whether a choice from the state directory is outdated, so the first one
+    // that is stored without it must reveal nothing.
+    if (!active_->is_storing_presence &&
+        (has_grant() || presence == Presence::invisible || active_->presence_sequence > 0)) {
       send_unstored_presence(now);
     }
   }

@@ -18,7 +18,7 @@ struct InvisibilityTest : PoolFixture {
   }
 };
 
-TEST_F(InvisibilityTest, ExpectedFailureExitSoonAfterAnOutageStoresInvisible) {
+TEST_F(InvisibilityTest, ExitSoonAfterAnOutageStoresInvisible) {
   start_network(roster_pool_size);
   kill_replicas();
   restart_peer(*ann);
