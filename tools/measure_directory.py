@@ -25,11 +25,18 @@ import psutil
 sys.path.append(str(Path(__file__).resolve().parent.parent / "tests" / "e2e"))
 
 from cluster import Cluster, Replica  # noqa: E402
-from driver import CEDARLINE, Message, wait_until  # noqa: E402
+from driver import CEDARLINE, Message  # noqa: E402
 
 START_TIMEOUT = 1200.0
+POLL_INTERVAL = 0.02
 SAMPLE_INTERVAL = 2.0
 MIB = 1 << 20
+SUBNET_FILE_NAME = "subnet"
+LOG_LINE_COUNT = 5
+
+
+class ReplicaError(Exception):
+    pass
 
 
 def print_event(event: str, **fields: object) -> None:
@@ -62,8 +69,10 @@ def link_or_copy_file(source: str, destination: str) -> None:
         shutil.copy(source, destination)
 
 
-def import_accounts(image: Path, account_count: int) -> None:
-    with tempfile.TemporaryDirectory(dir=image.parent) as path, Cluster(Path(path)) as cluster:
+def import_accounts(image: Path, account_count: int, replica_count: int) -> None:
+    """A store belongs to its network, so `image` holds that network's keys and settings too."""
+    with tempfile.TemporaryDirectory(dir=image.parent) as path, \
+            Cluster(Path(path) / "network", replica_count) as cluster:
         replica = cluster.replicas[0]
         start_time = time.monotonic()
         subprocess.run([CEDARLINE, "load-import", f"--config={replica.config_file}",
@@ -72,7 +81,27 @@ def import_accounts(image: Path, account_count: int) -> None:
         print_event("imported", elapsed_s=time.monotonic() - start_time,
                     cpu_s=usage.ru_utime + usage.ru_stime, peak_rss_mib=usage.ru_maxrss // 1024,
                     store_mib=get_directory_size(replica.data_directory) // MIB)
-        replica.data_directory.rename(image)
+        for other in cluster.replicas[1:]:
+            other.wipe_disk()
+            shutil.copytree(replica.data_directory, other.data_directory,
+                            copy_function=link_or_copy_file)
+        (cluster.directory / SUBNET_FILE_NAME).write_text(cluster.subnet)
+        cluster.directory.rename(image)
+
+
+def install_image(image: Path, cluster: Cluster) -> None:
+    """Replace the cluster's network with that of `image`, on the cluster's addresses."""
+    shutil.rmtree(cluster.directory)
+    shutil.copytree(image, cluster.directory, copy_function=link_or_copy_file)
+    image_subnet = (image / SUBNET_FILE_NAME).read_text()
+    for path in [*cluster.directory.rglob("network.toml"),
+                 *cluster.directory.rglob("replica.toml")]:
+        path.write_text(path.read_text().replace(f'"{image_subnet}.', f'"{cluster.subnet}.'))
+
+
+def describe_failure(replica: Replica, problem: str) -> str:
+    last_lines = replica.log_file.read_text().splitlines()[-LOG_LINE_COUNT:]
+    return "\n".join([f"{replica.directory.name} {problem}. Its log ends with:", *last_lines])
 
 
 def list_processes(replica: Replica) -> list[psutil.Process]:
@@ -98,6 +127,8 @@ class Measurement:
         self.options = options
         self.start_time = time.monotonic()
         self.has_ended = threading.Event()
+        # Held while a replica is stopped on purpose.
+        self.process_lock = threading.Lock()
 
     def get_elapsed_time(self) -> float:
         return round(time.monotonic() - self.start_time, 2)
@@ -107,8 +138,30 @@ class Measurement:
             cores = self.options.replica_cores
             with pin_children(cores[self.cluster.replicas.index(replica) % len(cores)]):
                 replica.start_process()
+        deadline = time.monotonic() + self.options.start_timeout
         for replica in replicas:
-            wait_until(lambda: replica.get_health().get("is_serving", False), START_TIMEOUT)
+            while not (health := replica.get_health()).get("is_serving", False):
+                self.check_replicas_running()
+                if time.monotonic() > deadline:
+                    raise ReplicaError(describe_failure(
+                        replica, f"does not serve after {self.options.start_timeout} s, and its "
+                        f"state is: {health.get('state', 'unknown')}"))
+                time.sleep(POLL_INTERVAL)
+
+    def check_replicas_running(self) -> None:
+        with self.process_lock:
+            for replica in self.cluster.replicas:
+                if replica.process and (status := replica.process.poll()) is not None:
+                    raise ReplicaError(describe_failure(replica, f"exited with status {status}"))
+
+    def watch_replicas(self, generator: subprocess.Popen[bytes]) -> None:
+        """End the load if a replica exits: its enrolment would wait for a day."""
+        try:
+            while not self.has_ended.wait(POLL_INTERVAL):
+                self.check_replicas_running()
+        except ReplicaError:
+            generator.kill()
+            raise
 
     def read_cpu_times(self) -> dict[str, float]:
         totals = {"replicas": 0.0, "etcd": 0.0}
@@ -133,7 +186,8 @@ class Measurement:
             replica = self.cluster.list_leader_first()[0 if fault == "leader_killed" else 1]
             fault_time = self.get_elapsed_time()
             print_event(fault, time_s=fault_time, replica=self.cluster.replicas.index(replica))
-            replica.stop_process()
+            with self.process_lock:
+                replica.stop_process()
             if fault == "replica_wiped":
                 replica.wipe_disk()
                 if self.options.rebuild_directory:
@@ -151,12 +205,13 @@ class Measurement:
         with generator, ThreadPoolExecutor() as executor, contextlib.ExitStack() as cleanup:
             cleanup.callback(generator.kill)
             cleanup.callback(self.has_ended.set)
+            tasks = [executor.submit(self.watch_replicas, generator)]
             for message in map(json.loads, generator.stdout):
                 if message["event"] == "started":
                     self.start_time = time.monotonic()
                     initial_cpu_times = self.read_cpu_times()
-                    tasks = [executor.submit(self.sample_periodically),
-                             executor.submit(self.inject_faults)]
+                    tasks += [executor.submit(self.sample_periodically),
+                              executor.submit(self.inject_faults)]
                 if message["event"] == "measured":
                     self.add_cpu_times(message, initial_cpu_times)
                     self.has_ended.set()
@@ -164,6 +219,7 @@ class Measurement:
                         task.result()
                 print_event(**message)
             generator.wait()
+            self.check_replicas_running()
         return generator.returncode
 
     def add_cpu_times(self, message: Message, initial_cpu_times: dict[str, float]) -> None:
@@ -188,14 +244,16 @@ def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
         parser.add_argument(name, type=float, nargs="+", default=[], metavar="SECONDS")
     parser.add_argument("--rebuild-directory", type=Path,
                         help="where a wiped replica keeps its data, if the work disk is too small")
+    parser.add_argument("--start-timeout", type=float, default=START_TIMEOUT, metavar="SECONDS",
+                        help="how long a replica may take to serve")
     return parser.parse_known_args()
 
 
 def run_measurement(options: argparse.Namespace, load_arguments: list[str]) -> int:
     options.work_directory.mkdir(parents=True, exist_ok=True)
-    image = options.work_directory / f"accounts-{options.accounts}"
+    image = options.work_directory / f"accounts-{options.accounts}-replicas-{options.replicas}"
     if not image.exists():
-        import_accounts(image, options.accounts)
+        import_accounts(image, options.accounts, options.replicas)
     with contextlib.ExitStack() as stack:
         def create_temporary_directory(parent: Path) -> Path:
             return Path(stack.enter_context(tempfile.TemporaryDirectory(dir=parent.resolve())))
@@ -204,9 +262,8 @@ def run_measurement(options: argparse.Namespace, load_arguments: list[str]) -> i
             options.rebuild_directory = create_temporary_directory(options.rebuild_directory)
         cluster = stack.enter_context(
             Cluster(create_temporary_directory(options.work_directory), options.replicas))
+        install_image(image, cluster)
         for replica in cluster.replicas:
-            replica.wipe_disk()
-            shutil.copytree(image, replica.data_directory, copy_function=link_or_copy_file)
             for key, value in (setting.split("=") for setting in options.set):
                 replica.set_config_value(key, int(value))
         measurement = Measurement(cluster, options)
@@ -217,4 +274,7 @@ def run_measurement(options: argparse.Namespace, load_arguments: list[str]) -> i
 
 
 if __name__ == "__main__":
-    sys.exit(run_measurement(*parse_arguments()))
+    try:
+        sys.exit(run_measurement(*parse_arguments()))
+    except ReplicaError as error:
+        sys.exit(f"measure_directory.py: {error}")
