@@ -12,6 +12,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* mismatch_description = "etcd's database does not match its WAL";
+constexpr std::size_t copied_batch_size = 64;
 
 /// Takes the database's records, and then repeats what etcd does with the WAL.
 class LogReplay {
@@ -178,6 +179,27 @@ std::optional<recovery::LogSummary> read_log(const fs::path& data_directory,
   LogReplay replay(database->metadata, options.visit_record);
   scan_database_records(database->reader, std::bind_front(&LogReplay::add_record, &replay));
   return replay.replay_wal(wal);
+}
+
+void read_copied_entries(const fs::path& database_copy, std::uint64_t after_revision,
+                         const std::function<void(EntryBatch)>& deliver_batch) {
+  const OpenDatabase database(database_copy);
+  EntryBatch batch{.last_revision = after_revision};
+  scan_database_records(database.reader, [&](const LogRecord& record) {
+    if (record.revision != batch.last_revision + 1) {
+      return;
+    }
+    batch.last_revision = record.revision;
+    if (record.is_entry) {
+      std::string value(record.value);
+      check_log(decode_entry_value(value), "an entry of etcd's database has a wrong checksum");
+      batch.entries.push_back({record.revision, std::move(value)});
+    }
+    if (batch.entries.size() == copied_batch_size) {
+      deliver_batch(std::exchange(batch, {.last_revision = record.revision}));
+    }
+  });
+  deliver_batch(std::move(batch));
 }
 
 void verify_pending_snapshots(const fs::path& data_directory) {

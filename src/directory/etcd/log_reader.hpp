@@ -5,6 +5,7 @@
 #include <filesystem>
 
 #include "directory/etcd/database_file.hpp"
+#include "directory/etcd/member_client.hpp"
 #include "directory/recovery/log_summary.pb.h"
 
 namespace cedarline::directory::etcd {
@@ -20,6 +21,11 @@ struct ReadOptions {
 /// lost only entries that the database had not applied is read as a shorter one.
 std::optional<recovery::LogSummary> read_log(const std::filesystem::path& data_directory,
                                              const ReadOptions& options = {});
+
+/// Delivers the entries after `after_revision` from a file of MemberClient::read_database, in one
+/// pass over it. Stops at the first revision that is trimmed. Throws DamagedLogError.
+void read_copied_entries(const std::filesystem::path& database_copy, std::uint64_t after_revision,
+                         const std::function<void(EntryBatch)>& deliver_batch);
 
 /// Verifies each snapshot that the member has received and not installed. Throws DamagedLogError.
 void verify_pending_snapshots(const std::filesystem::path& data_directory);

@@ -20,9 +20,7 @@ namespace {
 
 namespace api = etcdserverpb;
 
-/// Appends are dropped above this size, because reaching the quota raises a permanent alarm.
-constexpr std::uint64_t log_size_max = quota_size / 2;
-static_assert(recovery::catch_up_log_size_max < log_size_max);
+static_assert(recovery::unverified_log_size_max < log_size_max);
 
 constexpr const char* key_range_begin = "log/";
 constexpr const char* key_range_end = "log0";
@@ -125,7 +123,6 @@ class Client final : public MemberClient {
 
   std::optional<EntryBatch> read_entries(std::uint64_t after_revision,
                                          std::uint64_t last_revision) override {
-    // A watch that is far behind makes etcd reread the whole backlog for every 1,000 revisions.
     api::TxnRequest request;
     last_revision = std::min(last_revision, after_revision + read_batch_size);
     for (std::uint64_t revision = after_revision + 1; revision <= last_revision; ++revision) {
@@ -177,6 +174,10 @@ class Client final : public MemberClient {
       }
       after_revision = batch.last_revision;
       deliver_batch(std::move(batch));
+      if (response.header().revision() > after_revision + watch_backlog_max &&
+          !response.events().empty()) {
+        return;
+      }
     }
   }
 

@@ -44,6 +44,10 @@ enum class Consistency : std::uint8_t { linearizable, serializable };
 /// The revision of an etcd cluster before its first write.
 inline constexpr std::uint64_t empty_revision = 1;
 inline constexpr std::uint64_t quota_size = std::uint64_t{8} << 30;
+/// Appends are dropped above this size, because reaching the quota raises a permanent alarm.
+inline constexpr std::uint64_t log_size_max = quota_size / 2;
+/// A watch that is behind makes etcd read the whole backlog again for every 1,000 revisions.
+inline constexpr std::uint64_t watch_backlog_max = 500;
 
 /// A thread-safe connection to the local member. Each method but append_entry blocks, and throws
 /// rpc::RpcError. Reading a corrupt entry throws DamagedLogError.
@@ -63,7 +67,8 @@ class MemberClient {
   /// Returns the first entries in (`after_revision`, `last_revision`], or nothing if trimmed.
   virtual std::optional<EntryBatch> read_entries(std::uint64_t after_revision,
                                                  std::uint64_t last_revision) = 0;
-  /// Delivers consecutive batches until `stop_token` is set or the stream ends.
+  /// Delivers consecutive batches until `stop_token` is set, the stream ends, or more than
+  /// watch_backlog_max revisions follow a batch.
   virtual void watch_entries(std::uint64_t after_revision, const std::stop_token& stop_token,
                              const std::function<void(EntryBatch)>& deliver_batch) = 0;
   virtual void trim_log(std::uint64_t revision) = 0;

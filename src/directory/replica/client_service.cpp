@@ -14,6 +14,7 @@
 #include "directory/replica/roster_record.hpp"
 #include "directory/supervisor/batch_router.hpp"
 #include "directory/supervisor/event_log.hpp"
+#include "directory/supervisor/log_backlog.hpp"
 #include "directory/supervisor/log_follower.hpp"
 #include "directory/supervisor/store_checker.hpp"
 #include "migration/directory/loss_marker.hpp"
@@ -147,7 +148,9 @@ class ClientService final : private ReplicatedLog, private LogFollower::Sink {
   }
 
   void follow_log(const std::stop_token& stop_token) {
-    LogFollower(state_, store_.get_position(), *this).follow_log(stop_token);
+    LogFollower(state_, store_.get_position(), *this,
+                std::bind_front(read_backlog_from_copy, std::cref(state_.data_directory)))
+        .follow_log(stop_token);
     loop_.stop();
   }
 

@@ -1,5 +1,6 @@
 // Checks what the replica assumes of a real etcd.
 #include <fstream>
+#include <numeric>
 #include <thread>
 
 #include <gtest/gtest.h>
@@ -129,6 +130,56 @@ TEST_F(EtcdMemberTest, ReadsAndWatchesEverythingAfterTheTrimmedRevision) {
     }
   });
   EXPECT_EQ(watched_count, 19);
+}
+
+TEST_F(EtcdMemberTest, CopyOfTheDatabaseHasEveryEntryAfterTheTrimmedRevision) {
+  append_through(100);
+  MemberClient& client = *member->get_client();
+  client.write_configuration(0, {});
+  append_through(170);
+  client.trim_log(12);
+  std::vector<std::uint64_t> revisions;
+  std::uint64_t last_revision = 0;
+  const auto read_copy = [&](std::uint64_t after_revision) {
+    std::ofstream copy(root / "copy", std::ios::binary);
+    client.read_database(10s, {}, [&](std::string_view chunk) { copy << chunk; });
+    copy.close();
+    revisions.clear();
+    read_copied_entries(root / "copy", after_revision, [&](const EntryBatch& batch) {
+      for (const Entry& entry : batch.entries) {
+        EXPECT_EQ(entry.data, "entry " + std::to_string(entry.revision));
+        revisions.push_back(entry.revision);
+      }
+      last_revision = batch.last_revision;
+    });
+  };
+  // The compaction runs in the background.
+  for (int attempt = 0; attempt < 1000 && last_revision != 10; ++attempt) {
+    read_copy(10);
+  }
+  EXPECT_TRUE(revisions.empty());
+  read_copy(11);
+  EXPECT_EQ(last_revision, 170);
+  std::vector<std::uint64_t> expected_revisions(159);
+  std::iota(expected_revisions.begin(), expected_revisions.end(), 12);
+  std::erase(expected_revisions, 101);
+  EXPECT_EQ(revisions, expected_revisions);
+}
+
+TEST_F(EtcdMemberTest, WatchThatIsFarBehindEnds) {
+  MemberClient& client = *member->get_client();
+  while (client.read_last_revision() < 2000) {
+    for (int index = 0; index < 100; ++index) {
+      client.append_entry(as_byte_view("some entry"));
+    }
+  }
+  std::stop_source stop_source;
+  client.watch_entries(empty_revision, stop_source.get_token(), [&](const EntryBatch& batch) {
+    if (batch.last_revision >= 2000) {
+      stop_source.request_stop();
+    }
+  });
+  EXPECT_FALSE(stop_source.stop_requested());
 }
 
 TEST_F(EtcdMemberTest, LinearizableReadPassesThroughTheLogWithoutWriting) {
