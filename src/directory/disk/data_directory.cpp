@@ -65,8 +65,12 @@ void DataDirectory::archive_paths(const std::vector<fs::path>& paths) const {
   sync_path(root_);
 }
 
+fs::path DataDirectory::get_scratch_path(const std::string& name) const {
+  return root_ / scratch_directory_name / name;
+}
+
 fs::path DataDirectory::reset_scratch_path(const std::string& name) const {
-  fs::path path = root_ / scratch_directory_name / name;
+  fs::path path = get_scratch_path(name);
   fs::remove_all(path);
   fs::create_directories(path.parent_path());
   return path;

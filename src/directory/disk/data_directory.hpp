@@ -31,6 +31,8 @@ class DataDirectory {
   void archive_contents() const { archive_paths({get_log_path(), get_store_path()}); }
   void archive_store() const { archive_paths({get_store_path()}); }
 
+  /// For work in progress. clean_up deletes it.
+  std::filesystem::path get_scratch_path(const std::string& name) const;
   /// Returns an unoccupied path for work in progress, deleting what `name` held before.
   std::filesystem::path reset_scratch_path(const std::string& name) const;
 

@@ -281,6 +281,12 @@ class MemberWatcher {
     const auto find_trimmed_revision = [&] {
       return base + client_.find_trimmed_revision(std::max(status.trimmed_revision(), base) - base);
     };
+    if (status.log_size() > etcd::log_size_max) {
+      log_failure(
+          "log_full",
+          fmt::format("appends are dropped until a trim: the log has {} bytes of at most {}",
+                      status.log_size(), etcd::log_size_max));
+    }
     if (status.is_leader()) {
       const std::uint64_t revision =
           recovery::choose_trim_revision(view, count_voters(client_), log_retention_size_);

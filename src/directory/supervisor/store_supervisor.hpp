@@ -4,6 +4,14 @@
 
 namespace cedarline::directory {
 
+enum class DownloadResult : std::uint8_t {
+  /// The log was trimmed past the checkpoint. The next download keeps its files.
+  outdated,
+  installed,
+  /// Each file is verified, but the keys and values have yet to be compared with the digest.
+  installed_before_scan,
+};
+
 /// The disk and remote calls of StoreSupervisor. Each method blocks, and may throw.
 class StoreIo {
  public:
@@ -19,9 +27,12 @@ class StoreIo {
   /// Answers clients without a store, until the next serve_from_store. It does not block.
   virtual void redirect_clients() = 0;
   /// Atomically replaces the store with a verified checkpoint of replica `source_index`. With
-  /// `archives_store`, the previous one is moved aside, so the disk needs room for both.
-  virtual void download_store(std::uint32_t source_index, bool archives_store,
-                              const std::stop_token& stop_token) = 0;
+  /// `archives_store`, the previous one is moved aside, so the disk needs room for both. It
+  /// sets StoreStatus::download_revision. After an rpc::RpcError, the next call keeps the files.
+  virtual DownloadResult download_store(std::uint32_t source_index, bool archives_store,
+                                        const std::stop_token& stop_token) = 0;
+  /// Returns how many bytes of files all downloads have completed.
+  virtual std::uint64_t get_downloaded_size() const = 0;
 };
 
 /// Keeps a store that can follow the log, and serves clients from it, on the calling thread.
@@ -35,13 +46,18 @@ class StoreSupervisor {
  private:
   void report_damage(const std::exception& error, TimePoint earliest_open_time);
   void replace_store(const std::stop_token& stop_token);
+  /// Returns nothing while the previous source is worth waiting for.
+  std::optional<std::uint32_t> choose_source(const std::vector<std::uint32_t>& sources,
+                                             std::uint32_t own_index);
+  DownloadResult download_from_source(std::uint32_t source_index, bool archives_store,
+                                      const std::stop_token& stop_token);
   void report_open_store(const recovery::StorePosition& position);
   void report_no_store();
 
   SupervisorState& state_;
   StoreIo& io_;
-  /// The store was downloaded, and thus verified, and has not been opened since.
-  bool is_new_checkpoint_ = false;
+  /// Set if the store was downloaded, and has not been opened since.
+  std::optional<DownloadResult> new_checkpoint_;
   /// Such a store is kept, because its checksums hold and the cause is unknown.
   bool is_uncertified_ = false;
   /// no_deadline for a corrupt or foreign store.
@@ -50,7 +66,17 @@ class StoreSupervisor {
   std::optional<recovery::StorePosition> closed_position_;
   /// As in StoreStatus.
   bool has_open_failed_ = false;
-  std::uint32_t download_count_ = 0;
+
+  /// Each replica has table files of its own, so a change of the source loses most of a download.
+  struct Source {
+    std::uint32_t index = 0;
+    /// Of the downloads from it that made progress, since the last installation.
+    Duration download_duration{};
+    /// Until then, it is kept although it fails or is absent.
+    TimePoint deadline = TimePoint::min();
+  };
+  std::optional<Source> source_;
+  std::uint32_t source_change_count_ = 0;
 };
 
 }  // namespace cedarline::directory

@@ -10,38 +10,38 @@ constexpr Duration export_timeout = 16s;
 
 }  // namespace
 
+ChunkReader ControlClient::make_chunk_reader() {
+  return
+      [this](const rpc::ChunkRequest& request) { return call_method(&Stub::ReadChunk, request); };
+}
+
 void ControlClient::download_export(const rpc::Manifest& manifest,
                                     const std::filesystem::path& output_directory,
                                     const DownloadOptions& options) {
-  download_files(
-      manifest,
-      [&](const rpc::ChunkRequest& request) { return call_method(&Stub::ReadChunk, request); },
-      output_directory, options);
+  download_files(manifest, make_chunk_reader(), output_directory, options);
 }
 
-rpc::Manifest ControlClient::download_checkpoint(
-    const std::filesystem::path& output_directory, const DownloadOptions& options,
-    const std::function<void(std::uint64_t size)>& prepare_space) {
+rpc::Manifest ControlClient::export_checkpoint(const DownloadOptions& options) {
   rpc::CheckpointRequest request;
   request.set_is_linearizable(options.is_linearizable);
   request.set_allows_unconfirmed(options.allows_unconfirmed);
-  rpc::Manifest manifest = call_method(&Stub::ExportCheckpoint, request, export_timeout);
-  if (prepare_space) {
-    std::uint64_t total_size = 0;
-    for (const rpc::Manifest::File& file : manifest.files()) {
-      total_size += file.size();
-    }
-    prepare_space(total_size);
-  }
-  download_export(manifest, output_directory, options);
+  return call_method(&Stub::ExportCheckpoint, request, export_timeout);
+}
 
-  // A failed release does no harm: the export expires.
+void ControlClient::release_export(const rpc::Manifest& manifest) {
   rpc::ReleaseRequest release;
   release.set_export_id(manifest.export_id());
   grpc::ClientContext context;
   rpc::set_timeout(context, default_timeout);
   rpc::Empty response;
   stub_.ReleaseExport(&context, release, &response);
+}
+
+rpc::Manifest ControlClient::download_checkpoint(const std::filesystem::path& output_directory,
+                                                 const DownloadOptions& options) {
+  rpc::Manifest manifest = export_checkpoint(options);
+  download_export(manifest, output_directory, options);
+  release_export(manifest);
 
   RocksStore store(output_directory);
   if (!store.verify_contents(options.stop_token) ||

@@ -30,11 +30,14 @@ class ControlClient {
   void download_export(const rpc::Manifest& manifest, const std::filesystem::path& output_directory,
                        const DownloadOptions& options);
 
-  /// Downloads a new checkpoint, and verifies it as a store. `prepare_space` is first called with
-  /// its size.
-  rpc::Manifest download_checkpoint(
-      const std::filesystem::path& output_directory, const DownloadOptions& options,
-      const std::function<void(std::uint64_t size)>& prepare_space = {});
+  ChunkReader make_chunk_reader();
+  rpc::Manifest export_checkpoint(const DownloadOptions& options);
+  /// Does not throw: an export also expires.
+  void release_export(const rpc::Manifest& manifest);
+
+  /// Downloads a new checkpoint, and verifies it as a store.
+  rpc::Manifest download_checkpoint(const std::filesystem::path& output_directory,
+                                    const DownloadOptions& options);
 
  private:
   Stub stub_;

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <functional>
+#include <optional>
 #include <stop_token>
 
 #include "base/time.hpp"
@@ -21,12 +22,28 @@ struct DownloadOptions {
   bool allows_unconfirmed = false;
 };
 
-/// Throws rpc::RpcError.
+/// Throws rpc::RpcError. Several threads call it at once.
 using ChunkReader = std::function<rpc::Chunk(const rpc::ChunkRequest&)>;
 
-/// Returns only when every file of `manifest` is complete in `output_directory`, and throws
-/// otherwise. The files are not yet durable.
+/// Several threads call these at once, for different files.
+struct FileCallbacks {
+  /// Returns how much of the file is in place already, or nothing to skip it.
+  std::function<std::optional<std::uint64_t>(const rpc::Manifest::File&)> begin_file =
+      [](const rpc::Manifest::File&) { return std::uint64_t{0}; };
+  std::function<void(const rpc::Manifest::File&)> finish_file = [](const rpc::Manifest::File&) {};
+};
+
+/// The files that are downloaded at once, on a link that has proved fast.
+inline constexpr std::size_t download_stream_count = 4;
+
+/// Throws if a name of `manifest` is not that of a file in a directory.
+void check_file_names(const rpc::Manifest& manifest);
+
+/// Returns only when every file of `manifest` is skipped or complete in `output_directory`, and
+/// throws otherwise. The files are not yet durable. The oldest table files come first, because a
+/// later checkpoint is the likeliest to have them too.
 void download_files(const rpc::Manifest& manifest, const ChunkReader& read_chunk,
-                    const std::filesystem::path& output_directory, const DownloadOptions& options);
+                    const std::filesystem::path& output_directory, const DownloadOptions& options,
+                    const FileCallbacks& callbacks = {});
 
 }  // namespace cedarline::directory

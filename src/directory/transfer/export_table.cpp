@@ -5,6 +5,7 @@
 
 #include "directory/disk/checksum.hpp"
 #include "directory/rpc/channel.hpp"
+#include "directory/store/table_file.hpp"
 
 namespace cedarline::directory {
 
@@ -18,6 +19,7 @@ rpc::Manifest ExportTable::add_export(TimePoint now, std::uint64_t export_id,
     rpc::Manifest::File& file = *manifest.add_files();
     file.set_name(entry.path().filename());
     file.set_size(entry.file_size());
+    file.set_tail_checksum(read_tail_checksum(entry.path()));
   }
   const std::scoped_lock lock(mutex_);
   if (exports_.size() >= exports_max) {

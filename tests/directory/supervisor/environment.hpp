@@ -71,6 +71,12 @@ struct Machine {
   /// The time that a download of a store takes, besides the disk's latency.
   Duration download_duration{};
   std::uint32_t download_count = 0;
+  /// Called with its source at the end of each download_duration. It may throw. The download is
+  /// outdated if it returns false.
+  std::function<bool(std::uint32_t source_index)> check_download;
+  std::uint64_t downloaded_size = 0;
+  /// The time that the store takes for each entry.
+  Duration apply_duration{};
   /// The stores that were moved aside.
   std::vector<StoreFiles> archived_stores;
   Duration disk_latency_max = 50ms;
@@ -114,6 +120,8 @@ struct Environment {
   Duration stored_rtt{};
   /// The time that the transfer of a log summary takes.
   Duration log_summary_duration{};
+  /// What each entry adds to MemberStatus::log_size.
+  std::uint64_t entry_size = 1;
   struct AppliedState {
     std::uint64_t previous_hash = 0;
     std::uint64_t revision = 0;

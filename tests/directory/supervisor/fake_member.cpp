@@ -47,10 +47,11 @@ void FakeMember::run_until_exit(const MemberStart& start) {
 }
 
 etcd::Status FakeMember::get_status() const {
-  return {.member_id = id_,
-          .leader_id = leader_id_,
-          .log_size = database_.get_revision() - database_.trimmed_revision,
-          .is_learner = !database_.is_voter(id_)};
+  return {
+      .member_id = id_,
+      .leader_id = leader_id_,
+      .log_size = (database_.get_revision() - database_.trimmed_revision) * environment_.entry_size,
+      .is_learner = !database_.is_voter(id_)};
 }
 
 std::uint64_t FakeMember::propose_entry(RaftEntry entry) {

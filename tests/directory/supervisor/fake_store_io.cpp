@@ -43,10 +43,13 @@ class FakeStoreIo final : public StoreIo, private LogFollower::Sink {
 
   void redirect_clients() override {}
 
-  void download_store(std::uint32_t source_index, bool archives_store,
-                      const std::stop_token&) override {
+  DownloadResult download_store(std::uint32_t source_index, bool archives_store,
+                                const std::stop_token&) override {
     if (machine_.download_duration > Duration()) {
       environment_.scheduler.sleep_for(machine_.download_duration);
+    }
+    if (machine_.check_download && !machine_.check_download(source_index)) {
+      return DownloadResult::outdated;
     }
     const StoreFiles checkpoint = query_replica(
         environment_, index_, source_index,
@@ -64,7 +67,10 @@ class FakeStoreIo final : public StoreIo, private LogFollower::Sink {
       machine_.archived_stores.push_back(get_store());
     }
     machine_.disk.store = {checkpoint.written, checkpoint.written};
+    return DownloadResult::installed;
   }
+
+  std::uint64_t get_downloaded_size() const override { return machine_.downloaded_size; }
 
  private:
   SupervisorState& get_state() const { return *machine_.supervisor; }
@@ -115,6 +121,9 @@ class FakeStoreIo final : public StoreIo, private LogFollower::Sink {
 
   void apply_entries(std::vector<etcd::Entry> entries) override {
     for (const etcd::Entry& entry : entries) {
+      if (machine_.apply_duration > Duration()) {
+        environment_.scheduler.sleep_for(machine_.apply_duration);
+      }
       environment_.apply_to_store(get_store().written, entry);
       if (const auto proposal = proposal_times_.extract(entry.data)) {
         machine_.acknowledged_proposal_time = proposal.mapped();

@@ -1,5 +1,6 @@
 #include "directory/transfer/download.hpp"
 
+#include <condition_variable>
 #include <thread>
 
 #include <gtest/gtest.h>
@@ -102,6 +103,43 @@ TEST_F(DownloadTest, ChunksGrowWithTheRoundTrip) {
   download_files(manifest, read_chunk, output, {});
   EXPECT_TRUE(runtime::read_file(output / "large") == contents);
   EXPECT_GT(largest_size, chunk_size_max);
+}
+
+TEST_F(DownloadTest, SeveralChunksAreInFlightOnAFastLink) {
+  for (std::size_t index = 0; index < download_stream_count; ++index) {
+    runtime::write_file_atomically(source / std::to_string(index), contents);
+  }
+  manifest = exports.add_export({}, 2, source);
+  std::mutex mutex;
+  std::condition_variable condition;
+  std::size_t in_flight_count = 0;
+  bool has_full_pipeline = false;
+  const auto read_chunk = [&](const rpc::ChunkRequest& request) {
+    std::unique_lock lock(mutex);
+    has_full_pipeline |= ++in_flight_count == download_stream_count;
+    condition.notify_all();
+    if (request.size_max() >= chunk_size_max) {
+      condition.wait_for(lock, 2s, [&] { return has_full_pipeline; });
+    }
+    --in_flight_count;
+    return exports.read_chunk({}, request);
+  };
+  download_files(manifest, read_chunk, output, {});
+  EXPECT_TRUE(has_full_pipeline);
+  for (std::size_t index = 0; index < download_stream_count; ++index) {
+    EXPECT_TRUE(runtime::read_file(output / std::to_string(index)) == contents);
+  }
+}
+
+TEST_F(DownloadTest, StreamsShareTheRateLimit) {
+  for (std::size_t index = 0; index < 2 * download_stream_count; ++index) {
+    runtime::write_file_atomically(source / std::to_string(index), contents);
+  }
+  manifest = exports.add_export({}, 2, source);
+  const auto start_time = std::chrono::steady_clock::now();
+  download_files(manifest, [&](const auto& request) { return exports.read_chunk({}, request); },
+                 output, {.bytes_per_second = 40 * static_cast<double>(contents.size())});
+  EXPECT_GE(std::chrono::steady_clock::now() - start_time, 2 * download_stream_count * 25ms);
 }
 
 TEST_F(DownloadTest, FailsWhenTheExportExpires) {
