@@ -79,6 +79,7 @@ struct Peer::Components final : overlay::Listener,
         inbox(context, session),
         telemetry(context, session, *this),
         commands(context, session, *this) {
+    session.use_attachments(attachments);
     session.require_lists([this](const directory::SignInGrant& grant) {
       return presence.has_lists(grant.certificate.claims.user, grant.list_version,
                                 grant.epoch_floor);
@@ -232,6 +233,7 @@ struct Peer::Components final : overlay::Listener,
   }
 
   void handle_notice_route_changed(TimePoint now, const overlay::NoticeRoute& route) override {
+    session.handle_notice_route_changed(now, route);
     confirmer.handle_notice_route_changed(now, route);
     calls.handle_notice_route_changed(now, route);
     takeovers.handle_notice_route_changed(now, route);
@@ -466,6 +468,7 @@ void Peer::handle_datagram(TimePoint now, const Endpoint& source, ByteView datag
     if (!components_->supernode || components_->supernode->admit_link_datagram(now, header->type)) {
       components_->links.handle_datagram(now, source, datagram);
     }
+    components_->session.handle_link_datagram(now);
   } else if (const auto notice = directory::parse_notice_datagram(datagram)) {
     components_->takeovers.handle_notice_datagram(now, source, *notice);
   } else if (header->family == wire::Family::directory &&

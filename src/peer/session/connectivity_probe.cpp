@@ -24,7 +24,8 @@ constexpr int cached_directory_probe_factor = 4;
 
 }  // namespace
 
-void ConnectivityProbe::start_probing(TimePoint now) {
+void ConnectivityProbe::start_probing(TimePoint now, bool has_attachment_search) {
+  has_attachment_search_ = has_attachment_search;
   round_time_ = std::min(round_time_, now + round_duration);
   is_directory_alive_ = false;
 }
@@ -45,7 +46,7 @@ void ConnectivityProbe::handle_timeout(TimePoint now) {
     round_time_ = now + round_duration + std::min(round_count_++ * pause_increment, pause_max);
     unprobed_supernodes_ = client_.sample_supernodes(supernodes_per_round);
     has_cache_ = !unprobed_supernodes_.empty();
-    supernode_probe_time_ = has_cache_ ? now : no_deadline;
+    supernode_probe_time_ = has_cache_ && !has_attachment_search_ ? now : no_deadline;
     if (is_disconnected() && directory_probe_time_ == no_deadline) {
       directory_probe_time_ = now;
     }
@@ -80,6 +81,16 @@ void ConnectivityProbe::handle_timeout(TimePoint now) {
         }
       },
       /*uses_both_protocols=*/index % directory_probes_per_fallback == 0);
+}
+
+// One supernode suffices: the search goes on, and reports any that reaches the directory.
+void ConnectivityProbe::handle_link_datagram(TimePoint now) {
+  if (has_attachment_search_ && round_time_ != no_deadline) {
+    has_cache_ = true;
+    round_time_ = no_deadline;
+    round_count_ = answer_count_ = 0;
+    handle_answer(now, Answer::handshake);
+  }
 }
 
 bool ConnectivityProbe::is_disconnected() const {

@@ -12,6 +12,8 @@ namespace cedarline::peer {
 /// network works: probing stops, and the back-off protects the directory. Otherwise the device
 /// probes until it finds a path to the directory, and its sign-in then need not wait for the
 /// back-off.
+///
+/// While a session searches for attachments, that search stands for the probes of supernodes.
 class ConnectivityProbe : public std::enable_shared_from_this<ConnectivityProbe> {
  public:
   /// `handle_reconnection` is called when a path is found after a round without one.
@@ -19,7 +21,10 @@ class ConnectivityProbe : public std::enable_shared_from_this<ConnectivityProbe>
       : client_(client), handle_reconnection_(std::move(handle_reconnection)) {}
 
   /// Starts to probe once a request that is sent now has been unanswered for a round.
-  void start_probing(TimePoint now);
+  void start_probing(TimePoint now, bool has_attachment_search);
+
+  /// Takes the datagram for an answer to the search for attachments, if there is one.
+  void handle_link_datagram(TimePoint now);
 
   /// Omits the next probe of a replica, because the request's own datagrams stand for it.
   void skip_directory_probe() { skips_directory_probe_ = true; }
@@ -28,10 +33,12 @@ class ConnectivityProbe : public std::enable_shared_from_this<ConnectivityProbe>
   bool is_disconnected() const;
 
   /// Returns whether a replica, or a supernode that reaches one, has answered since start_probing.
-  bool is_directory_alive() const { return is_directory_alive_; }
+  bool is_directory_alive() const {
+    return is_directory_alive_ || client_.get_route_state() == overlay::NoticeRoute::State::intact;
+  }
   /// Returns false if a supernode could have shown that overload explains the silence, and none
   /// has.
-  bool may_be_overloaded() const { return is_directory_alive_ || !has_cache_; }
+  bool may_be_overloaded() const { return is_directory_alive() || !has_cache_; }
 
   void handle_timeout(TimePoint now);
   TimePoint poll_timeout() const {
@@ -54,6 +61,7 @@ class ConnectivityProbe : public std::enable_shared_from_this<ConnectivityProbe>
   TimePoint directory_probe_time_ = no_deadline;
   std::uint32_t directory_probe_count_ = 0;
   bool has_cache_ = false;
+  bool has_attachment_search_ = false;
   bool skips_directory_probe_ = false;
   bool is_directory_alive_ = false;
   /// Both since probing started.

@@ -27,6 +27,10 @@ constexpr Duration booked_retransmit_timeout_min = 300ms;
 /// From a proposal notice to the next transmission. In between, it is the age of the request.
 constexpr Duration proposal_poll_delay_min = 300ms;
 constexpr Duration proposal_poll_delay_max = 1s;
+/// For the tunnels of background requests through a random supernode. Each may take several hellos.
+constexpr Rate drawn_tunnel_rate{.units_per_second = 1.0 / 15, .burst_units = 2};
+/// The directory may have returned for this device alone.
+constexpr Duration outage_evidence_lifetime = 4min;
 constexpr Duration reported_silence_min = 1s;
 constexpr Duration replica_search_timeout = 2s;
 /// A flooded replica drops the probes that have no cookie. It verifies none, so any value serves.
@@ -85,11 +89,18 @@ bool DirectoryClient::update_replicas(TimePoint now) {
 }
 
 void DirectoryClient::restart_requests(TimePoint now) {
+  budget_.refill();
   for (const auto& [id, exchange] : exchanges_) {
     if (exchange.request.key.type != DatagramType::probe_request) {
       restart_request(now, id);
     }
   }
+}
+
+bool DirectoryClient::is_outage_confirmed(TimePoint now) const {
+  return context_.config.policy.jittered_backoff &&
+         route_state_ == overlay::NoticeRoute::State::directory_silent &&
+         timeout_time_ > now - outage_evidence_lifetime;
 }
 
 void DirectoryClient::refresh_keys(TimePoint now) {
@@ -191,7 +202,8 @@ DirectoryRequest DirectoryClient::create_probe_request(TimePoint deadline,
                   .key = context_.random.draw_bytes<sizeof(crypto::Key)>()},
           .reply_size_max = 0,
           .deadline = deadline,
-          .schedule = schedule};
+          .schedule = schedule,
+          .is_background = true};
 }
 
 TransmissionSchedule DirectoryClient::get_schedule(const Exchange& exchange) const {
@@ -255,38 +267,67 @@ void DirectoryClient::run_step(TimePoint now, Exchange& exchange) {
     exchange.first_replica_index =
         wrap_index(exchange.request.first_replica_index.value_or(preferred_replica_index_));
   }
-  const std::uint8_t replica_index = select_replica(exchange, step_index);
-  exchange.replica_index = replica_index;
+  exchange.replica_index = select_replica(exchange, step_index);
   exchange.next_step_time =
       now +
       std::max(step.delay_min, step.uses_all_replicas ? Duration{} : get_step_timeout(exchange));
-  if (exchange.request.requires_direct_udp) {
-    transmit_request(now, exchange, {replica_index}, udp_cookie_);
+  const bool is_background = exchange.request.is_background;
+  // Each request's own back-off bounds its first transmissions.
+  if (step_index > 0 && context_.config.policy.jittered_backoff &&
+      !budget_.has_units(now, is_background)) {
     return;
   }
+  for (const Path& path : list_paths(now, exchange, step)) {
+    // A sign-in proves with a new cookie that it is still waiting.
+    transmit_request(now, exchange, path, exchange.request.requires_direct_udp ? udp_cookie_ : 0);
+    budget_.consume_unit(now, is_background);
+  }
+}
 
+std::vector<DirectoryClient::Path> DirectoryClient::list_paths(TimePoint now, Exchange& exchange,
+                                                               const TransmissionStep& step) {
+  if (exchange.request.requires_direct_udp) {
+    return {{exchange.replica_index}};
+  }
+  std::vector<Path> paths;
   const auto protocols = context_.links.get_protocol_selector().select_protocols(
       now, link::ServerKind::replica, context_.links.get_preferred_protocol(),
       step.allows_fallback ? now - exchange.unanswered_since : Duration{});
   const std::size_t replica_count = step.uses_all_replicas ? replica_rtts_.size() : 1;
   for (std::size_t offset = 0; offset < replica_count; ++offset) {
-    const auto index = static_cast<std::uint8_t>((replica_index + offset) % replica_rtts_.size());
     for (const Protocol protocol : protocols) {
-      // A sign-in proves with a new cookie that it is still waiting.
-      transmit_request(now, exchange, {index, protocol}, 0);
+      paths.push_back({wrap_index(exchange.replica_index + offset), protocol});
     }
   }
   if (step.uses_tunnel) {
     const std::uint8_t tunnel_index = wrap_index(
         exchange.first_replica_index + exchange.replica_rotation + exchange.tunnel_step_count++);
-    const std::vector<Address>& tunnels = exchange.request.tunnels;
-    for (const Address& supernode : tunnels.empty() ? sample_supernodes_(1) : tunnels) {
-      transmit_request(now, exchange, {.replica_index = tunnel_index, .tunnel = supernode}, 0);
+    for (const Address& supernode : select_tunnels(now, exchange)) {
+      paths.push_back({.replica_index = tunnel_index, .tunnel = supernode});
     }
   } else if (preferred_tunnel_) {
-    transmit_request(now, exchange, {.replica_index = replica_index, .tunnel = preferred_tunnel_},
-                     0);
+    paths.push_back({.replica_index = exchange.replica_index, .tunnel = preferred_tunnel_});
   }
+  return paths;
+}
+
+// Any supernode but an attachment needs a handshake, which an overloaded pool cannot afford.
+std::vector<Address> DirectoryClient::select_tunnels(TimePoint now, const Exchange& exchange) {
+  if (!exchange.request.tunnels.empty()) {
+    return exchange.request.tunnels;
+  }
+  if (attachments_ == nullptr || !context_.config.policy.jittered_backoff) {
+    return sample_supernodes_(1);
+  }
+  if (const overlay::AddressList& attachments = attachments_->get_attachments();
+      route_state_ == overlay::NoticeRoute::State::intact && !attachments.empty()) {
+    return {attachments[(exchange.tunnel_step_count - 1) % attachments.size()]};
+  }
+  if (!exchange.request.is_background ||
+      (timeout_time_ != TimePoint::min() && tunnel_limiter_.try_consume(now, drawn_tunnel_rate))) {
+    return sample_supernodes_(1);
+  }
+  return preferred_tunnel_ ? std::vector{*preferred_tunnel_} : std::vector<Address>();
 }
 
 void DirectoryClient::transmit_request(TimePoint now, Exchange& exchange, const Path& path,
@@ -373,6 +414,10 @@ void DirectoryClient::handle_timeout(TimePoint now) {
       context_.observer.handle_silent_directory();
     }
     if (exchange.request.deadline <= now) {
+      if (exchange.failure.code == ErrorCode::unavailable &&
+          exchange.request.key.type != DatagramType::probe_request) {
+        timeout_time_ = now;
+      }
       finish_exchange(now, id, {exchange.failure});
     } else if (exchange.next_step_time <= now) {
       run_step(now, exchange);
@@ -481,6 +526,7 @@ void DirectoryClient::handle_cookie(TimePoint now, RequestId id, const Transmiss
       replica_rtts_[path.replica_index].add_sample(now - transmission.time + commit_delay);
       context_.links.add_typical_rtt_sample(now - transmission.time);
     }
+    budget_.handle_answer(now);
     finish_exchange(now, id, {.replica_index = path.replica_index});
     return;
   }
@@ -580,6 +626,8 @@ void DirectoryClient::prefer_path(TimePoint now, const Transmission& transmissio
   const Path& path = transmission.path;
   const std::uint8_t previous_index = std::exchange(preferred_replica_index_, path.replica_index);
   preferred_tunnel_ = path.tunnel;
+  timeout_time_ = TimePoint::min();
+  budget_.handle_answer(now);
   if (!path.tunnel) {
     replica_rtts_[path.replica_index].add_sample(now - transmission.time);
     learn_protocol(now, path.protocol);

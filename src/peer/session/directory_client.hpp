@@ -6,9 +6,11 @@
 #include <optional>
 #include <vector>
 
+#include "base/rate_limiter.hpp"
 #include "base/rtt_estimator.hpp"
 #include "overlay/services.hpp"
 #include "peer/session/replica_choice.hpp"
+#include "peer/session/retransmission_budget.hpp"
 #include "peer/session/schedule.hpp"
 #include "protocol/directory/plaintext.hpp"
 
@@ -39,6 +41,8 @@ struct DirectoryRequest {
   bool requires_direct_udp = false;
   /// A write that gets no definite answer fails with outcome_unknown.
   bool is_write = false;
+  /// No call, command or role report waits for it, so it has the smaller RetransmissionBudget.
+  bool is_background = false;
   /// Set to trace each datagram.
   std::optional<overlay::AttemptKind> attempt_kind;
   directory::AdmissionToken token;
@@ -83,6 +87,19 @@ class DirectoryClient final : private link::Handler {
 
   /// Starts the transmissions of an unanswered request again, on urgent_schedule.
   void restart_request(TimePoint now, RequestId id, std::optional<std::uint8_t> replica_index = {});
+
+  /// From then on, tunnels prefer the links of `attachments`, which outlives the client's requests.
+  void use_attachments(const overlay::AttachmentService& attachments) {
+    attachments_ = &attachments;
+  }
+  bool has_attachment_service() const { return attachments_ != nullptr; }
+  overlay::NoticeRoute::State get_route_state() const { return route_state_; }
+  void set_route_state(overlay::NoticeRoute::State state) { route_state_ = state; }
+  /// Returns whether the primary supernode finds the directory silent, and so did this device's
+  /// latest request, which is recent. A background request may then be omitted.
+  bool is_outage_confirmed(TimePoint now) const;
+  /// For a new path: the transmissions on the old one have loaded nobody.
+  void refill_budget() { budget_.refill(); }
 
   std::vector<Address> sample_supernodes(std::size_t count) { return sample_supernodes_(count); }
   /// Calls `callback` for the handshake and for the response, and never if neither arrives.
@@ -164,6 +181,8 @@ class DirectoryClient final : private link::Handler {
   std::int64_t get_distance(std::uint8_t replica_index) const;
   Duration get_step_timeout(const Exchange& exchange) const;
   void run_step(TimePoint now, Exchange& exchange);
+  std::vector<Path> list_paths(TimePoint now, Exchange& exchange, const TransmissionStep& step);
+  std::vector<Address> select_tunnels(TimePoint now, const Exchange& exchange);
   void transmit_request(TimePoint now, Exchange& exchange, const Path& path, std::uint64_t cookie);
   void send_datagram(TimePoint now, const Path& path, const wire::Writer& datagram,
                      TimePoint deadline);
@@ -195,6 +214,7 @@ class DirectoryClient final : private link::Handler {
 
   overlay::Context& context_;
   SupernodeSampler sample_supernodes_;
+  const overlay::AttachmentService* attachments_ = nullptr;
   link::Port port_;
   /// Of the latest probe_supernode, until a handshake is answered.
   std::unique_ptr<ProbeCallback> handshake_callback_;
@@ -203,6 +223,10 @@ class DirectoryClient final : private link::Handler {
   TimePoint next_timeout_ = no_deadline;
   TimePoint refusal_time_ = TimePoint::min();
   TimePoint proposal_notice_time_ = TimePoint::min();
+  /// Of the latest request that got no answer, until a replica serves or refuses another.
+  TimePoint timeout_time_ = TimePoint::min();
+  RetransmissionBudget budget_;
+  RateLimiter tunnel_limiter_;
 
   absl::InlinedVector<RttEstimator, 3> replica_rtts_;
   /// Of the addresses that `replica_rtts_` describes.
@@ -211,6 +235,7 @@ class DirectoryClient final : private link::Handler {
   /// Set while the last reply came through this supernode.
   std::optional<Address> preferred_tunnel_;
   std::uint8_t preferred_replica_index_;
+  overlay::NoticeRoute::State route_state_ = overlay::NoticeRoute::State::detached;
   /// Until the next reply. An isolated replica answers only probes, so it gets one more request.
   bool is_preference_from_probe_ = false;
 };

@@ -71,6 +71,7 @@ void RevocationSender::send_next_revocation(TimePoint now) {
        .deadline = now + command_timeout,
        .schedule = failure_count_ > 0 ? TransmissionSchedule(silence_schedule) : urgent_schedule,
        .unanswered_duration = failure_count_ > 0 ? command_timeout : Duration{},
+       .is_background = failure_count_ > 0,
        .token = token_},
       [this, device_id = revocation.device_id](TimePoint now, const DirectoryAnswer& answer) {
         handle_answer(now, device_id, answer);

@@ -448,6 +448,16 @@ void Session::plan_renewal(TimePoint now) {
       can_wait ? now + KeyRenewal::draw_delay(context_.random, active_->supernode_count) : now);
 }
 
+void Session::handle_notice_route_changed(TimePoint now, const overlay::NoticeRoute& route) {
+  using enum overlay::NoticeRoute::State;
+  // A reported session can call, so its resume keeps the back-off that spreads the load.
+  if (client_.get_route_state() == directory_silent && route.state == intact && is_signing_in() &&
+      !(sign_in_.is_resuming() && is_session_reported())) {
+    sign_in_.expedite_attempt(now);
+  }
+  client_.set_route_state(route.state);
+}
+
 // The directory has answered the resume, so a renewal that found it silent need not back off.
 void Session::handle_network_serial(TimePoint now, std::uint32_t /*serial*/,
                                     std::optional<Address> /*supernode*/) {

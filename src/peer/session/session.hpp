@@ -30,6 +30,13 @@ class Session final : public overlay::Component,
 
   void require_lists(SignIn::ListCheck has_lists) { sign_in_.require_lists(std::move(has_lists)); }
 
+  /// `attachments` outlives every input. Its search then replaces the probes of supernodes, and
+  /// handle_link_datagram must follow each datagram of wire::Family::link.
+  void use_attachments(const overlay::AttachmentService& attachments) {
+    client_.use_attachments(attachments);
+  }
+  void handle_link_datagram(TimePoint now) { sign_in_.handle_link_datagram(now); }
+
   /// Takes the datagrams of wire::Family::directory.
   void handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram);
 
@@ -122,6 +129,7 @@ class Session final : public overlay::Component,
   void handle_call_party_changed(TimePoint /*now*/, std::optional<UserId> user) override {
     call_party_ = user;
   }
+  void handle_notice_route_changed(TimePoint now, const overlay::NoticeRoute& route) override;
   void handle_network_serial(TimePoint now, std::uint32_t serial,
                              std::optional<Address> supernode) override;
   void handle_timeout(TimePoint now) override;
@@ -262,6 +270,9 @@ class Session final : public overlay::Component,
   bool is_session_in_use() const;
   bool is_replacement_due() const;
   bool is_resume_postponed() const override;
+  bool has_attachment_search() const override {
+    return active_ && client_.has_attachment_service();
+  }
   /// After a password change, keeps the certificate valid until its replacement.
   void schedule_extension(TimePoint now);
   void extend_certificate(TimePoint now);

@@ -97,6 +97,16 @@ bool is_background_request(const proto::SessionRequest& request) {
          request.has_read_inbox() || request.has_get_display_names();
 }
 
+// An empty change only settles an earlier write, and is repeated.
+bool is_awaited_request(const proto::SessionRequest& request) {
+  if (request.has_change_lists()) {
+    return !request.change_lists().changes().empty();
+  }
+  return !request.has_get_supernodes() && !request.has_store_presence() &&
+         !request.has_extend_certificate() &&
+         (!is_background_request(request) || request.has_report_role() || request.has_get_page());
+}
+
 }  // namespace
 
 directory::RequestKey Session::get_request_key() const {
@@ -126,7 +136,8 @@ void Session::send_request(TimePoint now, proto::SessionRequest request, TimePoi
                            .reply_size_max = directory::get_reply_size_max(request),
                            .deadline = deadline,
                            .requires_direct_udp = request.has_report_role(),
-                           .is_write = is_write};
+                           .is_write = is_write,
+                           .is_background = !is_awaited_request(request)};
   options.refresh_key = [this, key = options.key]() mutable {
     if (active_ && active_->credential.id == std::get<directory::CredentialId>(key.id).id) {
       key.key = active_->credential.secret;
@@ -383,6 +394,11 @@ void Session::fetch_supernodes(TimePoint now, const overlay::AddressList& attach
   // The resume carries the attachments, so they need a request only while it waits for its slot.
   if (!attachments.empty() && active_ && !has_grant() && !sign_in_.is_waiting_for_slot()) {
     timers_.schedule_failure(now, std::move(callback), make_wait_timeout_error("the sign-in"));
+    return;
+  }
+  if (!attachments.empty() && client_.is_outage_confirmed(now)) {
+    timers_.schedule_failure(now, std::move(callback),
+                             make_directory_error(ErrorCode::unavailable));
     return;
   }
   // The grant names supernodes, and no other request would be answered before it.

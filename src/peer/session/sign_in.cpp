@@ -42,6 +42,8 @@ constexpr Duration unvalidated_grant_age_max = 3s;
 constexpr Duration list_silence_min = 1500ms;
 /// Between two checks of Owner::is_resume_postponed.
 constexpr Duration postponement_interval = 1s;
+/// The requests that confirm an outage may fail for a cause that a resume does not share.
+constexpr Duration omission_duration_max = 4min;
 /// The notice of an abandoned login would have to be later than this many further ones.
 constexpr std::size_t abandoned_logins_max = 64;
 
@@ -289,6 +291,10 @@ void SignIn::handle_timeout(TimePoint now) {
     report_refusal(now, make_hashing_timeout_error().value());
   } else if (progress_->is_resume() && owner_.is_resume_postponed()) {
     progress_->timer = now + postponement_interval;
+  } else if (is_in_background() && now < progress_->omission_end_time &&
+             progress_->unanswered_attempt_count > 0 && client_.is_outage_confirmed(now)) {
+    // Only the attempt is omitted, so the back-off still spreads the resumes at the return.
+    progress_->timer = now + draw_backoff();
   } else {
     start_attempt(now);
   }
@@ -304,6 +310,7 @@ void SignIn::discard_void_challenge() {
 void SignIn::start_attempt(TimePoint now) {
   discard_void_challenge();
   progress_->is_attempt_open = true;
+  progress_->omission_end_time = now + omission_duration_max;
   progress_->timer = context_.get_command_deadline(now);
   context_.observer.handle_trace(overlay::DirectoryAttemptStarted{get_attempt_kind()});
   if (progress_->is_counter_stored) {
@@ -324,7 +331,13 @@ void SignIn::start_connectivity_probe(TimePoint now) {
     progress_->connectivity_probe = std::make_shared<ConnectivityProbe>(
         client_, std::bind_front(&SignIn::handle_reconnection, this));
   }
-  progress_->connectivity_probe->start_probing(now);
+  progress_->connectivity_probe->start_probing(now, owner_.has_attachment_search());
+}
+
+void SignIn::handle_link_datagram(TimePoint now) {
+  if (const auto probe = progress_ ? progress_->connectivity_probe : nullptr) {
+    probe->handle_link_datagram(now);
+  }
 }
 
 // The probes' phases spread the devices of a healed site over a second, and admission does the
@@ -332,13 +345,21 @@ void SignIn::start_connectivity_probe(TimePoint now) {
 void SignIn::handle_reconnection(TimePoint now) {
   const bool is_first =
       std::exchange(progress_->reconnection_expiry, now + reconnection_grace) <= now;
-  // The rest of the attempt may be too short for two commits and a fence, and its deadline would
-  // discard an answer in transit.
-  if (is_first && !progress_->is_resume() && !progress_->command && progress_->request != 0) {
+  if (is_first) {
+    client_.refill_budget();
+  }
+  // The rest of the attempt may be too short for two commits and a fence, or for a resume's round
+  // trip, and its deadline would discard an answer in transit.
+  const bool is_too_short =
+      !progress_->is_resume() ||
+      progress_->timer < now + context_.links.get_typical_rtt().get_retransmit_timeout();
+  if (is_first && is_too_short && !progress_->command && progress_->request != 0) {
     client_.cancel_request(std::exchange(progress_->request, 0));
     fail_attempt(now, {ErrorCode::unavailable});
   }
-  start_handshakes(now);
+  if (!owner_.has_attachment_search()) {
+    start_handshakes(now);
+  }
   if (!progress_->is_resume()) {
     find_nearest_replica(now);
   }
@@ -350,7 +371,7 @@ void SignIn::handle_reconnection(TimePoint now) {
 
 void SignIn::expedite_attempt(TimePoint now) {
   if (!progress_->is_attempt_open && progress_->unanswered_attempt_count > 0) {
-    progress_->timer = now;
+    progress_->timer = progress_->omission_end_time = now;
   }
 }
 
@@ -478,6 +499,7 @@ void SignIn::send_request(TimePoint now, DirectoryRequest request) {
   }
   request.deadline = progress_->timer;
   request.attempt_kind = get_attempt_kind();
+  request.is_background = !progress_->command;
   request.token = progress_->token;
   request.replica_rotation = progress_->unanswered_attempt_count;
   const bool follows_silence =

@@ -38,6 +38,8 @@ class SignIn {
     virtual bool is_session_reported() const { return false; }
     /// Returns whether the next attempt of the resume must wait.
     virtual bool is_resume_postponed() const { return false; }
+    /// Returns whether a session is searching for attachments, or has them.
+    virtual bool has_attachment_search() const { return false; }
     /// Adds what a restored session has done since the resume began.
     virtual void complete_resume_request(directory::ResumeRequest& /*request*/) const {}
   };
@@ -111,6 +113,9 @@ class SignIn {
   void expedite_attempt(TimePoint now);
   void handle_reconnection(TimePoint now);
 
+  /// See ConnectivityProbe.
+  void handle_link_datagram(TimePoint now);
+
   void handle_timeout(TimePoint now);
   TimePoint poll_timeout() const;
 
@@ -154,6 +159,8 @@ class SignIn {
     std::uint32_t unanswered_attempt_count = 0;
     /// The last of those was put down to overload.
     bool is_paced = false;
+    /// Until then, a confirmed outage omits the attempts of a resume in the background.
+    TimePoint omission_end_time = TimePoint::min();
     std::optional<std::uint8_t> nearest_replica_index;
     /// Null without Policy::jittered_backoff.
     std::shared_ptr<ConnectivityProbe> connectivity_probe;
