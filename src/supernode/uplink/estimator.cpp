@@ -13,6 +13,9 @@ namespace {
 constexpr Duration idle_probe_interval = 4s;
 constexpr Duration serving_probe_interval = 250ms;
 constexpr Duration urgent_probe_interval = 50ms;
+/// Late probes that show no queue, as under loss or a shortage of CPU time, must not keep up five
+/// times the traffic. The burst lasts for the longest evidence twice.
+constexpr Rate urgent_probe_rate{.units_per_second = 1, .burst_units = 48};
 /// The most of the estimate that this peer's probes take, and likewise its echoes.
 constexpr double probe_uplink_share = 0.1;
 constexpr double probe_kbits = (probe_size_min + link::udp_header_size) * 8 / 1000.0;
@@ -188,6 +191,9 @@ void Estimator::handle_timeout(TimePoint now) {
     finish_train(now);
   }
   if (now >= probe_time_ + get_probe_interval(now)) {
+    if (now < probe_time_ + serving_probe_interval) {
+      urgent_limiter_.try_consume(now, urgent_probe_rate);
+    }
     send_probe(now);
     send_probe(now);
   }
@@ -209,7 +215,9 @@ void Estimator::update_timeout(TimePoint now) {
 Duration Estimator::get_probe_interval(TimePoint now) const {
   Duration interval = idle_probe_interval;
   if (mode_ == Mode::serving) {
-    interval = monitor_.is_suspicious(now) ? urgent_probe_interval : serving_probe_interval;
+    const bool is_urgent = monitor_.is_suspicious(now) &&
+                           RateLimiter(urgent_limiter_).try_consume(now, urgent_probe_rate);
+    interval = is_urgent ? urgent_probe_interval : serving_probe_interval;
   } else if (monitor_.is_suspicious(now) || is_train_due(now)) {
     interval = serving_probe_interval;
   }
@@ -267,6 +275,7 @@ void Estimator::handle_congestion(TimePoint now, const Congestion& congestion) {
   prior_kbps_ = std::min(prior_kbps_, limit_kbps);
   set_estimate(std::min(estimate_kbps_, limit_kbps));
   congestion_time_ = evidence_start_time_ = now;
+  urgent_limiter_ = {};
   train_.reset();
   saturation_.reset();
   failed_train_count_ = echo_count_ = 0;

@@ -93,6 +93,8 @@ class Estimator final : public Node {
   /// Earlier probes show a queue that has been acted on, or that of a train.
   TimePoint evidence_start_time_ = TimePoint::min();
   RateLimiter echo_limiter_;
+  /// Of the pairs that a suspicion adds. A detected queue refills it.
+  RateLimiter urgent_limiter_;
 };
 
 }  // namespace cedarline::uplink

@@ -222,6 +222,19 @@ TEST_F(EstimatorTest, IgnoresRandomLoss) {
   expect_no_decrease();
 }
 
+TEST_F(EstimatorTest, LastingLossRaisesTheRateOfProbesByAtMostAThird) {
+  peer.loss = 0.3;
+  peer.network.run_for(10s);
+  std::ptrdiff_t probe_count = 0;
+  peer.network.filter = [&](test::Packet& packet) {
+    probe_count += std::ranges::count(peer.addresses, packet.destination.address);
+    return peer.filter_packet(packet);
+  };
+  peer.network.run_for(60s);
+  constexpr int normal_count = 60 * 8;
+  EXPECT_LE(probe_count, normal_count * 4 / 3);
+}
+
 TEST_F(EstimatorTest, IgnoresQueuesTowardHalfOfTheReflectors) {
   peer.get_extra_delay = [](std::uint32_t index, bool is_outbound) {
     return is_outbound && index < 3 ? 400ms : 0ms;
