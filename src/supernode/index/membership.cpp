@@ -130,15 +130,7 @@ std::size_t Membership::probe_group(TimePoint now, Group group, std::size_t coun
   return members.size();
 }
 
-void Membership::request_page(TimePoint now, const Address& address, Group group, Page page,
-                              ProbeCallback callback) {
-  if (!callback &&
-      (address == get_address(own_lease_) || open_pings_.contains({address, group.get_first()}))) {
-    return;
-  }
-  // The probers' two round trips end before the timeout, so they delay no removal.
-  open_pings_.try_emplace({address, group.get_first()},
-                          OpenPing{now + messenger_.get_request_timeout() / 4});
+pb::Request Membership::make_ping(Group group, Page page) const {
   pb::Request request;
   request.set_delay_ms(own_delay_ms_);
   pb::Ping& ping = *request.mutable_ping();
@@ -147,23 +139,28 @@ void Membership::request_page(TimePoint now, const Address& address, Group group
   ping.set_roster_digest(view_.compute_digest(group));
   ping.set_incarnation(get_incarnation(own_lease_));
   ping.set_roster_first(page.first);
+  return request;
+}
+
+void Membership::request_page(TimePoint now, const Address& address, Group group, Page page,
+                              ProbeCallback callback) {
+  if (!callback &&
+      (address == get_address(own_lease_) || open_pings_.contains({address, group.get_first()}))) {
+    return;
+  }
+  // The probers' two round trips end before the timeout, so they delay no removal.
+  open_pings_.try_emplace({address, group.get_first()},
+                          OpenPing{now, now + messenger_.get_request_timeout() / 4});
   messenger_.send_to_supernode(
-      now, address, std::move(request),
+      now, address, make_ping(group, page),
       [this, now, address, group, page, callback = std::move(callback)](
           TimePoint time, const pb::Response* response) {
-        const auto open_ping = open_pings_.extract({address, group.get_first()});
+        open_pings_.erase({address, group.get_first()});
         Candidate candidate;
         // A supernode behind a symmetric NAT answers each peer at another port, none of them its
         // own.
         if (response != nullptr && get_address(Lease{response->lease()}) == address) {
           candidate = {Lease{response->lease()}, response->delay_ms() * 1ms};
-          if (open_ping) {
-            pb::Request confirmation;
-            confirmation.set_confirmed_lease(to_underlying(candidate.lease));
-            for (const Address& requester : open_ping.mapped().requesters) {
-              messenger_.send_to_supernode(time, requester, confirmation);
-            }
-          }
           if (const Lease next =
                   handle_ping_response(time, candidate.lease, group, page, *response);
               next != Lease{}) {
@@ -179,12 +176,18 @@ void Membership::request_page(TimePoint now, const Address& address, Group group
       });
 }
 
-void Membership::handle_ping_timeout(TimePoint now, const Address& address, TimePoint send_time) {
+bool Membership::is_confirmed_since(const Address& address, TimePoint time) const {
   const auto peer = peers_.find(view_.find_lease(address));
-  if (peer == peers_.end() || peer->second.confirmation_time < send_time) {
+  return peer != peers_.end() && peer->second.confirmation_time >= time;
+}
+
+void Membership::handle_ping_timeout(TimePoint now, const Address& address, TimePoint send_time) {
+  messenger_.measure_round_trip(now, address, make_ping(get_own_group(), {}));
+  if (!is_confirmed_since(address, send_time)) {
     set_lease(now, address, {});
     return;
   }
+  const auto peer = peers_.find(view_.find_lease(address));
   // Only the path has failed: the member's clients are online, but it is no partner or prober.
   exclusion_end_times_[peer->first] = now + exclusion_duration;
   peer->second.ping_time = std::min(peer->second.ping_time, now + maintenance_interval);
@@ -197,6 +200,9 @@ void Membership::send_indirect_pings(TimePoint now) {
       continue;
     }
     ping.prober_time = no_deadline;
+    if (is_confirmed_since(address, ping.send_time)) {
+      continue;
+    }
     pb::Request request;
     request.set_indirect_ping(to_underlying(make_lease(address, 0)));
     request.set_delay_ms(own_delay_ms_);
@@ -213,11 +219,28 @@ void Membership::handle_indirect_ping(TimePoint now, const Address& sender, cons
   if (!is_member(member) || !get_own_group().contains(get_position(member))) {
     return;
   }
-  send_ping(now, member, get_own_group());
-  if (const auto ping = open_pings_.find({member, get_own_group().get_first()});
-      ping != open_pings_.end() && std::ranges::count(ping->second.requesters, sender) == 0) {
-    ping->second.requesters.push_back(sender);
+  const auto [entry, is_new] = requesters_.try_emplace(member);
+  if (std::ranges::count(entry->second, sender) == 0) {
+    entry->second.push_back(sender);
   }
+  if (!is_new) {
+    return;
+  }
+  // This ping removes no lease, and so needs no probers. Theirs would ask probers in turn, until
+  // every member kept a ping open to each one that is slow.
+  messenger_.send_to_supernode(
+      now, member, make_ping(get_own_group(), {}),
+      [this, member](TimePoint time, const pb::Response* response) {
+        const auto requesters = requesters_.extract(member);
+        if (response == nullptr || get_address(Lease{response->lease()}) != member) {
+          return;
+        }
+        pb::Request confirmation;
+        confirmation.set_confirmed_lease(response->lease());
+        for (const Address& requester : requesters.mapped()) {
+          messenger_.send_to_supernode(time, requester, confirmation);
+        }
+      });
 }
 
 void Membership::handle_confirmation(TimePoint now, const Address& sender, Lease member) {
@@ -279,9 +302,7 @@ bool Membership::accept_member_message(TimePoint now, const Address& sender,
     }
     return false;
   }
-  Peer& peer = peers_[lease];
-  peer = {now + ping_interval, request.delay_ms() * 1ms, request.is_backlogged(),
-          peer.confirmation_time};
+  peers_[lease] = {now + ping_interval, request.delay_ms() * 1ms, request.is_backlogged(), now};
   return true;
 }
 

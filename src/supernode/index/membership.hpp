@@ -102,16 +102,15 @@ class Membership {
     TimePoint ping_time;
     Duration delay = loading_delay;
     bool is_backlogged = false;
-    /// When a prober last confirmed the lease.
+    /// When a prober or a message of the member last confirmed the lease.
     TimePoint confirmation_time = TimePoint::min();
   };
 
   struct OpenPing {
+    TimePoint send_time;
     /// When probers are asked; no_deadline once they have been.
     TimePoint prober_time;
     std::vector<Address> probers;
-    /// The members for which this supernode is a prober.
-    std::vector<Address> requesters;
   };
 
   /// The part of a roster that a ping asks for.
@@ -124,12 +123,14 @@ class Membership {
   void send_ping(TimePoint now, const Address& address, Group group, ProbeCallback callback = {}) {
     request_page(now, address, group, Page{}, std::move(callback));
   }
+  pb::Request make_ping(Group group, Page page) const;
   void request_page(TimePoint now, const Address& address, Group group, Page page,
                     ProbeCallback callback);
   /// Returns a member of `group` to ping next, if the sender is not one and knows one.
   Lease handle_ping_response(TimePoint now, Lease sender, Group group, Page page,
                              const pb::Response& response);
   void handle_ping_timeout(TimePoint now, const Address& address, TimePoint send_time);
+  bool is_confirmed_since(const Address& address, TimePoint time) const;
   void send_indirect_pings(TimePoint now);
   void ping_candidate(TimePoint now, const Address& address);
   bool is_bootstrapping(TimePoint now) const {
@@ -169,6 +170,8 @@ class Membership {
   std::uint64_t ended_count_ = 0;
   /// By the destination and the first position of the group.
   absl::btree_map<std::pair<Address, Position>, OpenPing> open_pings_;
+  /// The members that this supernode pings as a prober, and for whom.
+  absl::btree_map<Address, std::vector<Address>> requesters_;
   RateLimiter candidate_limiter_;
   TimePoint discovery_time_;
   /// When the view was last large enough for the depth.

@@ -3,6 +3,12 @@
 #include "link/link_table.hpp"
 
 namespace cedarline::presence {
+namespace {
+
+/// Most of them go to dead supernodes. One answer raises every timeout.
+constexpr Rate measurement_rate{.units_per_second = 1, .burst_units = 3};
+
+}  // namespace
 
 Messenger::Messenger(overlay::Context& context, const Address& own_address, Owner& owner)
     : context_(context),
@@ -40,8 +46,11 @@ void Messenger::send_on_link(TimePoint now, link::LinkId link, link::Channel cha
   }
   const Duration retransmit_timeout = port.get_rtt_estimator(link).get_retransmit_timeout();
   // A lookup is repeated to other members, and repeats to a dead one would crowd out call signals.
+  // Most links are rarely used, and would learn of a delay of the whole pool only by timing out.
   const Duration timeout =
-      request.has_lookup() ? 3 * retransmit_timeout : compute_request_timeout(retransmit_timeout);
+      request.has_lookup()
+          ? 3 * retransmit_timeout
+          : std::max(compute_request_timeout(retransmit_timeout), get_request_timeout());
   port.send_request(
       now, link, channel, payload, timeout,
       [this, callback = std::move(callback)](TimePoint time, std::optional<ByteView> bytes) {
@@ -49,6 +58,18 @@ void Messenger::send_on_link(TimePoint now, link::LinkId link, link::Channel cha
         callback(time, response ? &*response : nullptr);
         owner_.send_pending(time);
       });
+}
+
+void Messenger::measure_round_trip(TimePoint now, const Address& address, pb::Request request) {
+  if (!measurement_limiter_.try_consume(now, measurement_rate)) {
+    return;
+  }
+  request.set_sender_port(own_address_.port);
+  const Bytes payload = wire::serialize_message(request);
+  budget_.charge_datagram(now, payload.size());
+  link::Port& port = supernode_receiver_.port;
+  port.send_request(now, port.connect(now, address), link::Channel::presence_priority, payload,
+                    compute_request_timeout(presence_lag_max), {});
 }
 
 void Messenger::send_response(TimePoint now, const link::RequestHandle& handle,

@@ -67,6 +67,9 @@ class Messenger {
                     const pb::Request& request, Callback callback = {});
   void send_response(TimePoint now, const link::RequestHandle& handle,
                      const pb::Response& response);
+  /// Sends `request` only to measure the round trip, with the longest timeout. Other requests give
+  /// no sample once the round trip exceeds their timeout, so that would never grow.
+  void measure_round_trip(TimePoint now, const Address& address, pb::Request request);
   static void ignore_response(TimePoint /*now*/, const pb::Response* /*response*/) {}
 
   Duration get_retransmit_timeout(TimePoint now, const Address& address);
@@ -107,6 +110,7 @@ class Messenger {
   Receiver client_receiver_;
   Receiver priority_receiver_;
   UplinkBudget budget_;
+  RateLimiter measurement_limiter_;
   /// Those that are not full.
   absl::flat_hash_map<UserId, RateLimiter> response_limiters_;
   absl::flat_hash_map<std::uint32_t, RateLimiter> ip_response_limiters_;
