@@ -16,8 +16,6 @@ constexpr Duration booked_validation_overdue_delay = 2s;
 constexpr auto booked_validation_schedule = std::to_array<TransmissionStep>({{250ms}, {750ms}, {}});
 /// From the grant. A later attachment shows a storm, as an overdue resume does.
 constexpr Duration attachment_overdue_delay = 2s;
-/// So does a pool with less than this share of its size at the previous grant.
-constexpr double storm_pool_share_max = 2.0 / 3;
 /// The list is stored by then, and a series of blocks shares one request.
 constexpr Duration block_confirmation_delay = 1s;
 constexpr Backoff retry_backoff{.initial = 1s, .maximum = 30s};
@@ -37,9 +35,6 @@ void TicketConfirmer::handle_change(TimePoint now, overlay::Change change) {
     request_time_ = window_start_time_ = no_deadline;
     overdue_time_ = now + resume_overdue_delay;
     is_attached_ = is_shown_ = has_asked_directory_ = is_validation_overdue_ = false;
-  }
-  if (change == signed_in && session != nullptr) {
-    previous_supernode_count_ = session_.get_supernode_count_at_grant();
   }
   if (session == nullptr) {
     if (change == superseded && session_.get_unexplained_ticket() != nullptr) {
@@ -68,12 +63,10 @@ void TicketConfirmer::start_background_window(TimePoint now) {
   if (is_shown_) {
     return;
   }
-  const std::uint32_t pool_size = session_.get_supernode_count_at_grant();
-  const bool is_storm = has_asked_directory_ ||
-                        route_state_ == overlay::NoticeRoute::State::detached ||
-                        pool_size < storm_pool_share_max * previous_supernode_count_;
   const std::uint32_t supernode_count =
-      is_storm ? supernodes_per_roster : std::clamp(pool_size, 1U, supernodes_per_roster);
+      has_asked_directory_ || route_state_ == overlay::NoticeRoute::State::detached
+          ? supernodes_per_roster
+          : std::clamp(session_.get_supernode_count_at_grant(), 1U, supernodes_per_roster);
   request_time_ =
       std::min(request_time_,
                now + random_.draw_duration({}, supernode_count * background_window_per_supernode));

@@ -42,8 +42,6 @@ class TicketConfirmer final : public overlay::Component {
   TimePoint overdue_time_;
   /// Advances with each session, which voids the answer that is due to the previous one.
   std::uint32_t session_count_ = 0;
-  /// At the grant that preceded the restored session.
-  std::uint32_t previous_supernode_count_ = 0;
   std::uint16_t failure_count_ = 0;
   bool is_attached_ = false;
   overlay::NoticeRoute::State route_state_ = overlay::NoticeRoute::State::detached;
