@@ -55,6 +55,12 @@ class WitnessService {
   /// asks cached supernodes.
   virtual void confirm_ticket(TimePoint now, const crypto::Ticket& ticket,
                               const DeviceState& device, Callback<> callback) = 0;
+  /// The same, for a request that nothing waits for. It fails with `overloaded`, and is not
+  /// continued, if a supernode defers it or none answers.
+  virtual void confirm_ticket_if_idle(TimePoint now, const crypto::Ticket& ticket,
+                                      const DeviceState& device, Callback<> callback) {
+    confirm_ticket(now, ticket, device, std::move(callback));
+  }
 };
 
 }  // namespace cedarline::overlay

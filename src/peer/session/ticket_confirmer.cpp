@@ -14,15 +14,15 @@ constexpr auto validation_hedge_schedule = std::to_array<TransmissionStep>({{250
 /// A directory that has booked the resume is busy, not absent, and the pool is then busy too.
 constexpr Duration booked_validation_overdue_delay = 2s;
 constexpr auto booked_validation_schedule = std::to_array<TransmissionStep>({{250ms}, {750ms}, {}});
-/// From the grant. A later attachment shows a storm, as an overdue resume does.
-constexpr Duration attachment_overdue_delay = 2s;
 /// The list is stored by then, and a series of blocks shares one request.
 constexpr Duration block_confirmation_delay = 1s;
 constexpr Backoff retry_backoff{.initial = 1s, .maximum = 30s};
-/// With 200 clients for each supernode, and 80,000 for each roster, a witness gets at most 32
-/// requests a second that nothing waits for, even if all restart at once. That is 35 kbit/s.
+/// With 80,000 clients for each roster, a witness gets at most 32 requests a second that nothing
+/// waits for, even if all restart at once. That is 35 kbit/s.
+constexpr Duration background_window_max = 2500s;
+/// The same for a smaller network, with 200 clients for each supernode. A storm exceeds that, so
+/// supernodes may defer the requests of such a window.
 constexpr Duration background_window_per_supernode = 6250ms;
-constexpr std::uint32_t supernodes_per_roster = 400;
 
 }  // namespace
 
@@ -32,7 +32,8 @@ void TicketConfirmer::handle_change(TimePoint now, overlay::Change change) {
   if (change == signed_in || change == signed_out || change == superseded) {
     ++session_count_;
     failure_count_ = 0;
-    request_time_ = window_start_time_ = no_deadline;
+    request_time_ = no_deadline;
+    is_deferrable_ = false;
     overdue_time_ = now + resume_overdue_delay;
     is_attached_ = is_shown_ = has_asked_directory_ = is_validation_overdue_ = false;
   }
@@ -49,40 +50,24 @@ void TicketConfirmer::handle_change(TimePoint now, overlay::Change change) {
     schedule_background_request(now);
   } else if (change == user_blocked || change == invisibility_unstored) {
     request_time_ = std::min(request_time_, now + block_confirmation_delay);
+    is_deferrable_ = false;
   }
 }
 
+// An overdue resume shows a storm.
 void TicketConfirmer::schedule_background_request(TimePoint now) {
-  request_time_ = no_deadline;
-  window_start_time_ = now + attachment_overdue_delay;
-}
-
-// In a storm, the pool's size understates the number of clients.
-void TicketConfirmer::start_background_window(TimePoint now) {
-  window_start_time_ = no_deadline;
-  if (is_shown_) {
-    return;
-  }
-  const std::uint32_t supernode_count =
-      has_asked_directory_ || route_state_ == overlay::NoticeRoute::State::detached
-          ? supernodes_per_roster
-          : std::clamp(session_.get_supernode_count_at_grant(), 1U, supernodes_per_roster);
+  const Duration pool_window =
+      std::max(session_.get_supernode_count_at_grant(), 1U) * background_window_per_supernode;
+  is_deferrable_ = !has_asked_directory_ && pool_window < background_window_max;
+  window_end_time_ = now + background_window_max;
   request_time_ =
-      std::min(request_time_,
-               now + random_.draw_duration({}, supernode_count * background_window_per_supernode));
+      now + random_.draw_duration({}, is_deferrable_ ? pool_window : background_window_max);
 }
 
 void TicketConfirmer::handle_timeout(TimePoint now) {
-  if (window_start_time_ <= now) {
-    start_background_window(now);
-  }
-  if (request_time_ > now) {
-    return;
-  }
   request_time_ = no_deadline;
   const bool is_booked = session_.is_waiting_for_slot();
-  const bool is_directory_silent =
-      route_state_ == overlay::NoticeRoute::State::directory_silent && !is_booked;
+  const bool is_directory_silent = is_directory_silent_ && !is_booked;
   if (session_.get_session() == nullptr || session_.is_session_reported() || is_directory_silent ||
       std::exchange(is_validation_overdue_, true)) {
     ask_witnesses(now);
@@ -103,7 +88,10 @@ void TicketConfirmer::handle_timeout(TimePoint now) {
 }
 
 void TicketConfirmer::handle_validation(TimePoint now, const overlay::DeviceState& current) {
-  schedule_background_request(now);
+  request_time_ = no_deadline;
+  if (!is_shown_) {
+    schedule_background_request(now);
+  }
   if (current.invisibility_version > privacy_.get_invisibility_version()) {
     privacy_.handle_lost_invisibility(now);
   }
@@ -122,15 +110,20 @@ void TicketConfirmer::ask_witnesses(TimePoint now) {
     return;
   }
   is_shown_ = true;
-  witnesses_.confirm_ticket(
-      now, *ticket,
-      {privacy_.get_list_version(), directory::get_installation_tag(session_.get_installation_id()),
-       privacy_.get_invisibility_version()},
-      [this, session_count = session_count_](TimePoint time, const Result<>& result) {
-        if (session_count == session_count_) {
-          handle_result(time, result);
-        }
-      });
+  const overlay::DeviceState device{privacy_.get_list_version(),
+                                    directory::get_installation_tag(session_.get_installation_id()),
+                                    privacy_.get_invisibility_version()};
+  const auto callback = [this, session_count = session_count_](TimePoint time,
+                                                               const Result<>& result) {
+    if (session_count == session_count_) {
+      handle_result(time, result);
+    }
+  };
+  if (std::exchange(is_deferrable_, false)) {
+    witnesses_.confirm_ticket_if_idle(now, *ticket, device, callback);
+  } else {
+    witnesses_.confirm_ticket(now, *ticket, device, callback);
+  }
 }
 
 void TicketConfirmer::handle_result(TimePoint now, const Result<>& result) {
@@ -148,6 +141,10 @@ void TicketConfirmer::handle_result(TimePoint now, const Result<>& result) {
     session_.handle_witnessed_takeover(now);
   } else if (result.error().code == ErrorCode::stale_state) {
     session_.handle_second_process(now);
+  } else if (result.error().code == ErrorCode::overloaded) {
+    request_time_ =
+        std::min(request_time_,
+                 now + random_.draw_duration({}, std::max(window_end_time_ - now, Duration{})));
   } else if (!session_.is_session_reported()) {
     is_validation_overdue_ = false;
     request_time_ = now + retry_backoff.draw_delay(random_, failure_count_++, 0.5);

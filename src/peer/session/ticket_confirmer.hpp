@@ -19,14 +19,13 @@ class TicketConfirmer final : public overlay::Component {
 
   void handle_change(TimePoint now, overlay::Change change) override;
   void handle_notice_route_changed(TimePoint /*now*/, const overlay::NoticeRoute& route) override {
-    route_state_ = route.state;
+    is_directory_silent_ = route.state == overlay::NoticeRoute::State::directory_silent;
   }
   void handle_timeout(TimePoint now) override;
-  TimePoint poll_timeout() const override { return std::min(request_time_, window_start_time_); }
+  TimePoint poll_timeout() const override { return request_time_; }
 
  private:
   void schedule_background_request(TimePoint now);
-  void start_background_window(TimePoint now);
   void ask_witnesses(TimePoint now);
   void handle_validation(TimePoint now, const overlay::DeviceState& current);
   void handle_result(TimePoint now, const Result<>& result);
@@ -36,15 +35,17 @@ class TicketConfirmer final : public overlay::Component {
   overlay::WitnessService& witnesses_;
   overlay::PrivacyState& privacy_;
   TimePoint request_time_ = no_deadline;
-  /// When the time of the background request is drawn.
-  TimePoint window_start_time_ = no_deadline;
+  /// By when a background request that has been deferred is repeated.
+  TimePoint window_end_time_;
   /// Of the resume.
   TimePoint overdue_time_;
   /// Advances with each session, which voids the answer that is due to the previous one.
   std::uint32_t session_count_ = 0;
   std::uint16_t failure_count_ = 0;
   bool is_attached_ = false;
-  overlay::NoticeRoute::State route_state_ = overlay::NoticeRoute::State::detached;
+  bool is_directory_silent_ = false;
+  /// Of the request at `request_time_`.
+  bool is_deferrable_ = false;
   bool has_asked_directory_ = false;
   /// If so, the next request goes to the witnesses.
   bool is_validation_overdue_ = false;

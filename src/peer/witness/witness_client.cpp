@@ -56,10 +56,22 @@ void WitnessClient::request_permit(TimePoint now, const link::SessionId& caller,
 void WitnessClient::confirm_ticket(TimePoint now, const crypto::Ticket& ticket,
                                    const overlay::DeviceState& device,
                                    overlay::Callback<> callback) {
+  start_confirmation(now, make_confirmation(ticket, device), std::move(callback));
+}
+
+void WitnessClient::confirm_ticket_if_idle(TimePoint now, const crypto::Ticket& ticket,
+                                           const overlay::DeviceState& device,
+                                           overlay::Callback<> callback) {
+  start_confirmation(now, make_confirmation(ticket, device, /*is_deferrable=*/true),
+                     std::move(callback));
+}
+
+void WitnessClient::start_confirmation(TimePoint now, const witness::Inquiry& inquiry,
+                                       overlay::Callback<> callback) {
   stop_repetitions();
   const std::vector<Address> cached_supernodes =
       is_superseded_ ? attachments_.sample_supernodes(attachments_max) : std::vector<Address>();
-  add_request(now, {.inquiry = make_confirmation(ticket, device),
+  add_request(now, {.inquiry = inquiry,
                     .callback =
                         [callback = std::move(callback)](TimePoint now,
                                                          const Result<WitnessPermit>& result) {
@@ -75,10 +87,15 @@ const overlay::AddressList& WitnessClient::list_supernodes(const Request& reques
 }
 
 witness::Inquiry WitnessClient::make_confirmation(const crypto::Ticket& ticket,
-                                                  const overlay::DeviceState& device) {
+                                                  const overlay::DeviceState& device,
+                                                  bool is_deferrable) {
   const link::SessionId session{ticket.claims.user, ticket.claims.epoch};
+  witness::Nonce nonce = context_.random.draw_bytes<sizeof(witness::Nonce)>();
+  if (is_deferrable) {
+    std::ranges::copy(witness::deferrable_nonce_prefix, nonce.begin());
+  }
   const witness::Question question{witness::Purpose::confirmation,
-                                   context_.random.draw_bytes<sizeof(witness::Nonce)>(),
+                                   nonce,
                                    session,
                                    session,
                                    device.list_version,
@@ -182,6 +199,11 @@ void WitnessClient::handle_message(TimePoint now, const link::Message& message) 
 
 void WitnessClient::handle_part(TimePoint now, RequestIterator request, Source& source,
                                 const witness::proto::EvidencePart& part) {
+  if (part.is_deferred() && witness::is_deferrable(request->inquiry) && request->callback) {
+    finish_request(now, request,
+                   make_error(ErrorCode::overloaded, "a supernode has deferred the confirmation"));
+    return;
+  }
   const bool is_first_answer = !std::exchange(source.has_answered, true);
   source.has_no_roster = part.has_no_roster();
   if (source.has_no_roster) {
@@ -228,6 +250,12 @@ void WitnessClient::finish_request(TimePoint now, RequestIterator request,
 }
 
 void WitnessClient::handle_deadline(TimePoint now, RequestIterator request) {
+  if (witness::is_deferrable(request->inquiry) &&
+      std::ranges::none_of(request->sources, &Source::has_answered)) {
+    finish_request(now, request,
+                   make_error(ErrorCode::overloaded, "no supernode has answered in time"));
+    return;
+  }
   if (const auto count = request->repetition_count) {
     const TimePoint send_time = now + repetition_backoff.draw_delay(context_.random, *count, 0.5);
     const witness::Question& question = request->inquiry.question;

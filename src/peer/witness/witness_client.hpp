@@ -21,6 +21,9 @@ class WitnessClient final : public overlay::Component,
                       overlay::Callback<overlay::WitnessPermit> callback) override;
   void confirm_ticket(TimePoint now, const crypto::Ticket& ticket,
                       const overlay::DeviceState& device, overlay::Callback<> callback) override;
+  void confirm_ticket_if_idle(TimePoint now, const crypto::Ticket& ticket,
+                              const overlay::DeviceState& device,
+                              overlay::Callback<> callback) override;
 
   void handle_change(TimePoint now, overlay::Change change) override;
   void handle_timeout(TimePoint now) override;
@@ -55,8 +58,11 @@ class WitnessClient final : public overlay::Component,
   using RequestIterator = std::list<Request>::iterator;
 
   void add_request(TimePoint now, Request request);
+  void start_confirmation(TimePoint now, const witness::Inquiry& inquiry,
+                          overlay::Callback<> callback);
   witness::Inquiry make_confirmation(const crypto::Ticket& ticket,
-                                     const overlay::DeviceState& device);
+                                     const overlay::DeviceState& device,
+                                     bool is_deferrable = false);
   const overlay::AddressList& list_supernodes(const Request& request) const;
   void stop_repetitions();
   void send_inquiry(TimePoint now, Request& request);

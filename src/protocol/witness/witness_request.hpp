@@ -2,6 +2,8 @@
 // restarted answers in one round trip. No answer is larger than its request.
 #pragma once
 
+#include <algorithm>
+
 #include "crypto/ticket.hpp"
 #include "protocol/witness/permit.hpp"
 
@@ -23,6 +25,15 @@ struct Inquiry {
   /// Set exactly for Purpose::confirmation.
   std::optional<TicketProof> proof;
 };
+
+/// The nonce of a confirmation that nothing waits for starts with these bytes. An overloaded
+/// witness drops the highest nonces first, and a supernode may defer the request.
+inline constexpr ByteArray<4> deferrable_nonce_prefix{UINT8_MAX, UINT8_MAX, UINT8_MAX, UINT8_MAX};
+
+inline bool is_deferrable(const Inquiry& inquiry) {
+  return inquiry.proof && std::equal(deferrable_nonce_prefix.begin(), deferrable_nonce_prefix.end(),
+                                     inquiry.question.nonce.begin());
+}
 
 void write_inquiry(wire::Writer& writer, const Inquiry& inquiry);
 std::optional<Inquiry> read_inquiry(wire::Reader& reader);

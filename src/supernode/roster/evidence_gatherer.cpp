@@ -19,6 +19,8 @@ constexpr Duration refresh_interval = 1s;
 constexpr double permit_uplink_share = 0.25;
 constexpr double confirmation_uplink_share = 0.1;
 constexpr double burst_size = 200'000;
+/// Twice what 200 clients need if 30% of them restart in 20 minutes. That is 13 kbit/s.
+constexpr Rate deferrable_rate{.units_per_second = 0.1, .burst_units = 8};
 
 bool is_confirmation(const witness::Inquiry& inquiry) {
   return inquiry.question.purpose == Purpose::confirmation;
@@ -48,10 +50,14 @@ void EvidenceGatherer::handle_message(TimePoint now, const link::Message& messag
   const auto caller_roster = cache_.get_rosters().find_roster(question.caller.user);
   witness::proto::EvidencePart acknowledgement = witness::make_empty_part(question.nonce);
   acknowledgement.set_has_no_roster(!callee_roster || !caller_roster);
+  acknowledgement.set_is_deferred(
+      callee_roster && witness::is_deferrable(*inquiry) &&
+      !polls_.contains(compute_token(message.link, question, callee_roster->id)) &&
+      !deferrable_limiter_.try_consume(now, deferrable_rate));
   send_part(now, message.link, acknowledgement);
   if (acknowledgement.has_no_roster()) {
     gossip_.exchange_summaries(now, refresh_interval);
-  } else if (!context_.drops_forwarded_traffic) {
+  } else if (!acknowledgement.is_deferred() && !context_.drops_forwarded_traffic) {
     erase_expired_polls(now);
     advance_poll(now, message, *inquiry, callee_roster);
     if (caller_roster != callee_roster) {
@@ -60,13 +66,18 @@ void EvidenceGatherer::handle_message(TimePoint now, const link::Message& messag
   }
 }
 
+std::uint64_t EvidenceGatherer::compute_token(link::LinkId link, const witness::Question& question,
+                                              const witness::RosterId& roster) const {
+  wire::Writer name;
+  witness::write_question(name.write(link), question);
+  witness::write_roster_id(name, roster);
+  return crypto::compute_short_tag(token_key_, name.get_view());
+}
+
 void EvidenceGatherer::advance_poll(TimePoint now, const link::Message& message,
                                     const witness::Inquiry& inquiry,
                                     const witness::RosterMap::RosterPointer& roster) {
-  wire::Writer name;
-  witness::write_question(name.write(message.link), inquiry.question);
-  witness::write_roster_id(name, roster->id);
-  const std::uint64_t token = crypto::compute_short_tag(token_key_, name.get_view());
+  const std::uint64_t token = compute_token(message.link, inquiry.question, roster->id);
   if (const auto known = polls_.find(token); known != polls_.end()) {
     known->second.sent_count = 0;
     send_new_evidence(now, known->second);

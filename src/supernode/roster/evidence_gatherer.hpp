@@ -33,6 +33,8 @@ class EvidenceGatherer final : private link::Handler {
   };
 
   void handle_message(TimePoint now, const link::Message& message) override;
+  std::uint64_t compute_token(link::LinkId link, const witness::Question& question,
+                              const witness::RosterId& roster) const;
   void advance_poll(TimePoint now, const link::Message& message, const witness::Inquiry& inquiry,
                     const witness::RosterMap::RosterPointer& roster);
   void ask_silent_members(TimePoint now, const link::Message& message, std::uint64_t token,
@@ -50,6 +52,7 @@ class EvidenceGatherer final : private link::Handler {
   std::deque<std::pair<TimePoint, std::uint64_t>> expiries_;
   SharedRateLimiter permit_limiter_;
   SharedRateLimiter confirmation_limiter_;
+  RateLimiter deferrable_limiter_;
 };
 
 }  // namespace cedarline::supernode

@@ -51,6 +51,7 @@ class TicketConfirmerTest : public testing::Test,
 
   SessionDevice& device_ = add_signed_in_device("ann");
   Result<> answer_;
+  bool is_pool_busy_ = false;
   std::vector<Epoch> shown_epochs_;
 
  private:
@@ -64,6 +65,15 @@ class TicketConfirmerTest : public testing::Test,
                       overlay::Callback<> callback) override {
     shown_epochs_.push_back(ticket.claims.epoch);
     callback_ = std::move(callback);
+  }
+  void confirm_ticket_if_idle(TimePoint now, const crypto::Ticket& ticket,
+                              const overlay::DeviceState& device,
+                              overlay::Callback<> callback) override {
+    if (is_pool_busy_) {
+      callback(now, make_error(ErrorCode::overloaded, "deferred"));
+    } else {
+      confirm_ticket(now, ticket, device, std::move(callback));
+    }
   }
 
   struct CurrentPrivacyState final : overlay::PrivacyState {
@@ -108,8 +118,8 @@ TEST_F(TicketConfirmerTest, GrantedSessionShowsItsCounterToo) {
   EXPECT_EQ(shown_epochs_, std::vector{make_epoch(1, 1)});
 }
 
-TEST_F(TicketConfirmerTest, GrantedSessionThatFindsNoSupernodeTakesTheWindowOfAStorm) {
-  set_route_state(overlay::NoticeRoute::State::detached);
+TEST_F(TicketConfirmerTest, DeferredRequestIsRepeatedOnceWithinTheWindowOfAStorm) {
+  is_pool_busy_ = true;
   network.filter = nullptr;
   run_for(30s);
   ASSERT_EQ(get_confirmation(), Confirmation::directory);

@@ -224,6 +224,24 @@ TEST_F(GatheringTest, ConfirmationContinuesUntilAFencesQuorumHasIt) {
   EXPECT_EQ(restarted.client->poll_timeout(), no_deadline);
 }
 
+TEST_F(GatheringTest, SupernodeDefersOnlyTheConfirmationsThatNothingWaitsFor) {
+  const auto confirm_if_idle = [&] {
+    return get_error_code(run_request<void>([&](auto callback) {
+      callee.client->confirm_ticket_if_idle(network.now, callee.ticket, {}, callback);
+    }));
+  };
+  int confirmed_count = 0;
+  for (int count = 0; count < 30; ++count) {
+    confirmed_count += confirm_if_idle() ? 0 : 1;
+  }
+  EXPECT_EQ(confirmed_count, 8);
+  EXPECT_EQ(confirm_if_idle(), ErrorCode::overloaded);
+  EXPECT_EQ(callee.client->poll_timeout(), no_deadline);
+  EXPECT_TRUE(confirm_ticket(callee));
+  network.run_for(10s);
+  EXPECT_EQ(confirm_if_idle(), std::nullopt);
+}
+
 TEST_F(GatheringTest, ReplacedDeviceGetsNoConfirmation) {
   send_fence(lower_user, 2, fence_quorum);
   EXPECT_EQ(get_error_code(confirm_ticket(callee)), ErrorCode::stale_state);
