@@ -39,6 +39,9 @@ void Supernode::register_cold_client(TimePoint now, const link::Message& message
 }
 
 void Supernode::handle_attachments_silent(TimePoint now) {
+  if (is_recovering_from_stall(now)) {
+    return;
+  }
   mass_failure_time_ = now;
   loss_evidence_.add_mass_failure(now);
   mass_failure_deadline_ = now + compute_timeout(context_, 2, mass_failure_answer_timeout_min);
@@ -81,7 +84,7 @@ void Supernode::handle_first_datagram(TimePoint now) {
   observation_time_ = now;
   if (!reporter_.has_reported() && reporter_.is_directory_silent(now)) {
     reporter_.expedite_report();
-    tick_time_ = now;
+    expedite_tick(now);
   }
 }
 

@@ -100,6 +100,7 @@ void Supernode::prefetch_state(int depth, std::optional<UserId> sender,
 
 void Supernode::set_queue_delay(TimePoint now, Duration delay) {
   context_.links.set_queue_delay(now, delay);
+  stall_detector_.add_delay(now, delay);
   if (estimator_) {
     estimator_->set_socket_delay(delay);
   }
@@ -132,7 +133,7 @@ void Supernode::handle_datagram(TimePoint now, const Endpoint& source, ByteView 
     estimator_->handle_datagram(now, source, datagram);
     if (service_ && context_.get_uplink_kbps() < previous_kbps) {
       service_->get_host().pause_rebalancing(now);
-      tick_time_ = now;
+      expedite_tick(now);
     }
   } else if (service_) {
     service_->handle_datagram(now, source, datagram);
@@ -154,7 +155,9 @@ void Supernode::handle_reachability_datagram(TimePoint now, const Endpoint& sour
   } else {
     const bool was_reachable = reachability_.is_reachable();
     reachability_.handle_dial_back(source, datagram->token);
-    tick_time_ = reachability_.is_reachable() == was_reachable ? tick_time_ : now;
+    if (reachability_.is_reachable() != was_reachable) {
+      expedite_tick(now);
+    }
   }
 }
 
@@ -257,7 +260,7 @@ void Supernode::handle_change(TimePoint now, overlay::Change change) {
   }
   // Roles change only in ticks, because a broadcast may come from a component of the service.
   if (change != attachments_changed) {
-    tick_time_ = now;
+    expedite_tick(now);
   }
 }
 
@@ -284,8 +287,19 @@ TimePoint Supernode::poll_timeout() const {
                    estimator_ ? estimator_->poll_timeout() : no_deadline});
 }
 
+// A datagram or another component's timer may precede the overdue tick.
+bool Supernode::is_recovering_from_stall(TimePoint now) {
+  stall_detector_.add_delay(now, now - std::min(tick_time_, now));
+  return stall_detector_.is_recovering(now);
+}
+
 void Supernode::handle_tick(TimePoint now) {
   const Duration elapsed = now - std::exchange(previous_tick_time_, now);
+  const bool is_recovering = is_recovering_from_stall(now);
+  gossip_.set_recovering_from_stall(is_recovering);
+  if (is_recovering) {
+    waiting_meter_ = {};
+  }
   waiting_meter_.update_average(elapsed);
   election_.get_uptime_tracker().store_if_due(now);
   reachability_.handle_tick(now);
@@ -396,6 +410,10 @@ void Supernode::update_candidacy(TimePoint now, Duration elapsed) {
     return;
   }
   exchange_gossip(now);
+  if (stall_detector_.is_recovering(now)) {
+    observation_time_ = now;
+    return;
+  }
   if (is_pool_empty(now) && (lacks_sample(now) || reporter_.get_sample().supernodes.empty())) {
     election_.cancel_backoff();  // It leaves the role to others, and none has taken it.
   }
@@ -589,7 +607,7 @@ void Supernode::handle_address_change(TimePoint now, const Address& address) {
     estimator_->reset_capacity(now, is_known_address ? history.uplink_kbps : 0);
   }
   tracker.set_public_address(now, address);
-  tick_time_ = now;
+  expedite_tick(now);
 }
 
 Reachability::Partners Supernode::list_dial_back_partners(TimePoint now) {
@@ -636,7 +654,7 @@ void Supernode::handle_sample(TimePoint now) {
     eviction_end_time_ = now + directory::eviction_duration;
     context_.observer.handle_trace(
         overlay::ServiceRefused{overlay::ServiceRefused::Cause::evicted});
-    tick_time_ = now;
+    expedite_tick(now);
   }
   if (sample.supernodes.empty()) {
     gossip_.reset_unanswered_count();
@@ -716,7 +734,10 @@ void Supernode::handle_observation(TimePoint now, const PoolObservation& observa
   if (service_ || !may_serve() || !reachability_.is_reachable()) {
     return;
   }
-  if (election_.evaluate_observation(now, observation, get_pool_size(now))) {
+  // The view's entries have expired during a stall, so it understates the pool.
+  const std::size_t pool_size =
+      std::max(get_pool_size(now), stall_detector_.is_recovering(now) ? pool_size_min : 0);
+  if (election_.evaluate_observation(now, observation, pool_size)) {
     start_serving(now);
   } else if (election_.get_deficit() > urgent_deficit) {
     tick_time_ = std::min(tick_time_, now + tick_interval);

@@ -9,6 +9,7 @@
 #include "supernode/election/election.hpp"
 #include "supernode/election/reachability.hpp"
 #include "supernode/election/role_reporter.hpp"
+#include "supernode/election/stall_detector.hpp"
 #include "supernode/fallback_policy.hpp"
 #include "supernode/host/cold_client_table.hpp"
 #include "supernode/host/waiting_meter.hpp"
@@ -93,6 +94,9 @@ class Supernode final : public overlay::Component, private link::Handler {
   /// Call at each promotion. It acts on one that follows a mass failure.
   void start_replacement(TimePoint now);
 
+  /// Makes a tick due. Call instead of assigning `now` to tick_time_, which would hide a stall.
+  void expedite_tick(TimePoint now) { tick_time_ = std::min(tick_time_, now); }
+  bool is_recovering_from_stall(TimePoint now);
   void handle_tick(TimePoint now);
   /// Passes the estimate of the uplink on to what depends on it.
   void update_uplink(TimePoint now);
@@ -140,6 +144,7 @@ class Supernode final : public overlay::Component, private link::Handler {
   RoleReporter reporter_;
   FallbackPolicy fallback_;
   PoolLossEvidence loss_evidence_;
+  StallDetector stall_detector_;
   /// Absent without Context::uplink.
   std::optional<uplink::Estimator> estimator_;
   /// Present from Change::started.

@@ -168,8 +168,10 @@ void PoolGossip::handle_response(TimePoint now, const Address& partner, Duration
                        {response->supernode_count(), response->candidate_count()},
                        round_trip});
   if (response->has_load() && !filter_.is_evicted(partner)) {
+    const std::uint32_t waiting_permille =
+        is_recovering_from_stall_ ? 0 : response->waiting_permille();
     handle_observation_(
-        now, {compute_mean_load(), from_permille(response->waiting_permille(), waiting_load_max),
+        now, {compute_mean_load(), from_permille(waiting_permille, waiting_load_max),
               std::min<Duration>(response->candidate_interval_us() * 1us, candidate_interval_max)});
   }
 }
@@ -189,7 +191,7 @@ void PoolGossip::handle_message(TimePoint now, const link::Message& message) {
     return;
   }
   pool::Exchange response = build_exchange(now);
-  response.set_waiting_permille(to_permille(waiting_load_));
+  response.set_waiting_permille(is_recovering_from_stall_ ? 0 : to_permille(waiting_load_));
   if (own_load_ && request->is_candidate()) {
     const Duration interval = now - std::exchange(candidate_request_time_, now).value_or(now);
     response.set_candidate_interval_us(std::min(interval, candidate_interval_max) / 1us);

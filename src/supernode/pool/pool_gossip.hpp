@@ -53,6 +53,8 @@ class PoolGossip final : private link::Handler {
     is_directory_silent_ = is_silent;
     counts_ = counts;
   }
+  /// While it is set, waiting clients are neither reported nor observed.
+  void set_recovering_from_stall(bool is_recovering) { is_recovering_from_stall_ = is_recovering; }
   /// Takes every supernode for dead until it has stated a load after `time`.
   void discard_entries_before(TimePoint time);
   const CandidateTable& get_candidates() const { return candidates_; }
@@ -104,6 +106,7 @@ class PoolGossip final : private link::Handler {
   PoolCounts counts_;
   TimePoint update_time_min_ = TimePoint::min();
   bool is_directory_silent_ = false;
+  bool is_recovering_from_stall_ = false;
   PoolView view_;
   GossipFilter filter_;
   Address own_address_;
