@@ -17,6 +17,8 @@ constexpr std::uint32_t restart_retry_divisor = 3;
 /// them serve for it, which demotion outpaces.
 constexpr std::uint32_t starvation_promotion_count = 3;
 constexpr Duration starvation_draw_interval = 60s;
+/// If the count is unknown. One of the 8 candidates that a client caches then serves for it.
+constexpr std::uint32_t assumed_candidate_count = 8 * starvation_promotion_count;
 
 }  // namespace
 
@@ -50,17 +52,25 @@ bool FallbackPolicy::has_starved_client(TimePoint now) const {
          starvation_detector_.is_client_starved(now);
 }
 
+// A peer that has restarted without the directory has a count of 0, which is not a small one.
+std::uint32_t FallbackPolicy::estimate_candidate_count() const {
+  return reporter_.has_reported()
+             ? reporter_.get_sample().candidate_count
+             : reporter_.count_candidates(attachments_.list_candidates().size())
+                   .value_or(assumed_candidate_count);
+}
+
 bool FallbackPolicy::is_needed_by_small_pool(TimePoint now) const {
   const overlay::PoolSample& sample = reporter_.get_sample();
   return sample.supernode_count <= overlay::untested_pool_size_max &&
-         sample.candidate_count <= starvation_promotion_count && has_starved_client(now);
+         estimate_candidate_count() <= starvation_promotion_count && has_starved_client(now);
 }
 
 bool FallbackPolicy::evaluate_starvation(TimePoint now, Random& random) {
   if (!has_starved_client(now)) {
     return false;
   }
-  const std::uint32_t candidate_count = reporter_.get_sample().candidate_count;
+  const std::uint32_t candidate_count = estimate_candidate_count();
   if (candidate_count <= starvation_promotion_count) {
     return true;
   }

@@ -41,6 +41,7 @@ class FallbackPolicy {
 
  private:
   bool has_starved_client(TimePoint now) const;
+  std::uint32_t estimate_candidate_count() const;
 
   const overlay::AttachmentService& attachments_;
   const Reachability& reachability_;

@@ -17,8 +17,7 @@ constexpr Duration reported_loss_lifetime = 1s;
 
 bool Supernode::is_cold_standby(TimePoint now) {
   return context_.config.policy.cold_standby && !service_ && may_serve() &&
-         reachability_.is_reachable() &&
-         election_.is_replacement(now, compute_supernodes_per_candidate(now));
+         reachability_.is_reachable() && election_.is_replacement(now);
 }
 
 Candidacy Supernode::evaluate_candidacy(TimePoint now) {
@@ -43,7 +42,7 @@ void Supernode::handle_attachments_silent(TimePoint now) {
     return;
   }
   mass_failure_time_ = now;
-  loss_evidence_.add_mass_failure(now);
+  election_.get_replacement_budget().add_mass_failure(now);
   mass_failure_deadline_ = now + compute_timeout(context_, 2, mass_failure_answer_timeout_min);
   // The first response promotes this peer, well before any client has checked its attachments.
   if (is_cold_standby(now)) {
@@ -59,21 +58,14 @@ void Supernode::handle_attachments_silent(TimePoint now) {
 void Supernode::evaluate_mass_failure(TimePoint now) {
   if (now < std::exchange(mass_failure_deadline_, TimePoint::min()) && !service_ && may_serve() &&
       reachability_.is_reachable() &&
-      election_.evaluate_mass_failure(now, compute_supernodes_per_candidate(mass_failure_time_),
-                                      reporter_.get_sample().candidate_count > 0,
-                                      classify_pool_loss(now))) {
+      election_.evaluate_mass_failure(now, reporter_.get_sample().candidate_count > 0)) {
     start_serving(now);
   }
 }
 
-PoolLoss Supernode::classify_pool_loss(TimePoint now) const {
-  return loss_evidence_.classify_loss(now, compute_target_count(get_current_limits(context_)));
-}
-
-double Supernode::compute_supernodes_per_candidate(TimePoint failure_time) const {
-  return reporter_.compute_supernodes_per_candidate(
-      failure_time,
-      loss_evidence_.count_needed_supernodes(compute_target_count(get_current_limits(context_))));
+void Supernode::update_candidate_count() {
+  election_.get_replacement_budget().set_candidate_count(
+      reporter_.count_candidates(attachments_.list_candidates().size()));
 }
 
 // A link may come up long after the process, and the timeouts until then say nothing of the pool.

@@ -3,6 +3,7 @@
 #include "link/link_table.hpp"
 #include "link/uplink_scheduler.hpp"
 #include "supernode/mass_failure.hpp"
+#include "supernode/pool/quota.hpp"
 #include "supernode/pool/timeout.hpp"
 #include "supernode/service.hpp"
 #include "wire/datagram.hpp"
@@ -309,6 +310,7 @@ void Supernode::handle_tick(TimePoint now) {
   }
   fallback_.handle_tick(now, may_serve());
   replace_sample(now);
+  update_candidate_count();
   if (reachability_.is_reachable()) {
     election_.get_uptime_tracker().set_reachable_address(
         now, gossip_.get_own_address(),
@@ -418,10 +420,10 @@ void Supernode::update_candidacy(TimePoint now, Duration elapsed) {
     election_.cancel_backoff();  // It leaves the role to others, and none has taken it.
   }
   const double waiting_load = waiting_meter_.get_load(context_.config.supernode);
+  const bool is_loss_confirmed =
+      reporter_.has_recent_sample(now) && election_.get_replacement_budget().is_loss_confirmed();
   if ((is_pool_empty(now) &&
-       election_.evaluate_empty_pool(now, classify_pool_loss(now),
-                                     compute_supernodes_per_candidate(mass_failure_time_),
-                                     fallback_.is_asked_by_clients(now))) ||
+       election_.evaluate_empty_pool(now, is_loss_confirmed, fallback_.is_asked_by_clients(now))) ||
       election_.evaluate_own_demand(now, waiting_load, elapsed)) {
     start_serving(now);
   }
@@ -641,8 +643,9 @@ void Supernode::handle_sample(TimePoint now) {
   }
   witness_host_->handle_sample(now, sample);
   handle_first_datagram(now);
-  loss_evidence_.add_sample(now, sample);
-  loss_evidence_.add_answer(now, reporter_.get_round_trip());
+  election_.get_replacement_budget().add_sample(sample,
+                                                compute_target_count(get_current_limits(context_)));
+  update_candidate_count();
   unproven_report_count_ = is_address_pending() ? unproven_report_count_ + 1 : 0;
   if (unproven_report_count_ == unproven_reports_max) {
     context_.observer.handle_trace(
@@ -725,7 +728,6 @@ void Supernode::handle_gossip_answer(TimePoint now, const GossipAnswer& answer) 
       adopt_address(now, *address);
     }
   }
-  loss_evidence_.add_answer(now, answer.round_trip);
   handle_contact(now);
 }
 

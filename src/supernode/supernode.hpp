@@ -85,8 +85,7 @@ class Supernode final : public overlay::Component, private link::Handler {
   /// Another peer has been heard, so this peer's own network works.
   void handle_contact(TimePoint now);
   void evaluate_mass_failure(TimePoint now);
-  PoolLoss classify_pool_loss(TimePoint now) const;
-  double compute_supernodes_per_candidate(TimePoint failure_time) const;
+  void update_candidate_count();
   /// Returns whether the directory is silent, or has not answered since a recent mass failure.
   bool lacks_sample(TimePoint now) const;
   bool is_replacing_pool(TimePoint now) const;
@@ -143,7 +142,6 @@ class Supernode final : public overlay::Component, private link::Handler {
   Auditor auditor_{context_, attachment_port_};
   RoleReporter reporter_;
   FallbackPolicy fallback_;
-  PoolLossEvidence loss_evidence_;
   StallDetector stall_detector_;
   /// Absent without Context::uplink.
   std::optional<uplink::Estimator> estimator_;

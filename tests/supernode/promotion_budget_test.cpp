@@ -9,6 +9,7 @@ namespace cedarline::supernode {
 namespace {
 
 using test::Machine;
+using test::Packet;
 
 struct PromotionBudgetTest : testing::Test, test::AttachmentNetwork {
   /// Elects a pool of about 16 from 80 eligible peers, and returns those peers.
@@ -66,6 +67,45 @@ TEST_F(PromotionBudgetTest, PausedCandidatesReplaceAPoolThatDiedMeanwhile) {
   pause_machines(peers, 10s);
   EXPECT_TRUE(network.run_until([&] { return !get_supernodes().empty(); }, 35s));
   EXPECT_TRUE(network.run_until([&] { return count_peers_without_primary() == 0; }, 60s));
+}
+
+TEST_F(PromotionBudgetTest, RepeatedPausesOfThePoolPromoteOneSetOfReplacements) {
+  elect_pool();
+  const std::size_t initial_size = get_supernodes().size();
+  pause_machines(get_supernodes(), 10s);
+  std::size_t peak_size = measure_peak_pool_size(3s);
+  for (int round = 0; round < 2; ++round) {
+    pause_machines(get_supernodes(), 6s);
+    peak_size = std::max(peak_size, measure_peak_pool_size(3s));
+  }
+  EXPECT_LE(peak_size, 3 * initial_size) << "initial_size " << initial_size;
+}
+
+// journal/bugs/unknown-candidate-count-promotes-all.md
+TEST_F(PromotionBudgetTest, OneClientPromotesFewAfterARestartInAnOutage) {
+  Machines pool = add_supernodes(6);
+  std::ranges::copy(add_stable_peers(24), std::back_inserter(pool));
+  network.run_for(2min);
+  const Machine& client = *add_clients(1).front();
+  network.run_for(1min);
+  is_cut_off = [](const Address&) { return true; };
+  for (Machine* machine : pool) {
+    machine->start_peer();
+  }
+  network.run_for(35s);
+  ASSERT_EQ(count_peers_without_primary(), 0U);
+  const std::size_t initial_count = get_supernodes().size();
+  std::set<Address> serving_addresses;
+  network.filter = [&](const Packet& packet) {
+    for (const Machine* machine : get_supernodes()) {
+      serving_addresses.insert(machine->host.address);
+    }
+    return packet.source != client.host.address ||
+           !serving_addresses.contains(packet.destination.address);
+  };
+  network.run_for(55s);
+  network.filter = nullptr;
+  EXPECT_LE(serving_addresses.size() - initial_count, 4U);
 }
 
 }  // namespace

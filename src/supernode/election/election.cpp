@@ -22,18 +22,6 @@ constexpr double own_demand_min = 0.1;
 /// until someone is found, so the first wave is a few percent of any number of candidates.
 constexpr double empty_pool_promotion_rate = 0.015;
 constexpr Duration empty_pool_doubling_time = 2s;
-/// The same if every path is slow. The directory may then take half a minute to show the first
-/// wave.
-constexpr double unconfirmed_loss_promotion_rate = 0.005;
-constexpr Duration unconfirmed_loss_doubling_time = 15s;
-/// If a share f of the pool fails at once, f^3 of the candidates lose all three attachments, about
-/// 10 s before the gossiped load shows it. Each promotes itself with the probability at which
-/// all usable candidates would replace the whole pool, and at least this one.
-constexpr double mass_failure_probability_min = 0.2;
-/// Of those that the directory counts. The failure takes some, and others' uplinks are too slow.
-constexpr double usable_candidate_share = 1.0 / 3;
-/// For this long after a failure, the directory counts both the dead and their replacements.
-constexpr Duration mass_failure_duration = 15s;
 
 // The reliability threshold
 
@@ -137,19 +125,23 @@ bool Election::evaluate_observation(TimePoint now, const PoolObservation& observ
                                     std::size_t pool_size) {
   const double size_demand =
       static_cast<double>(pool_size_min) / static_cast<double>(std::max<std::size_t>(pool_size, 1));
-  const double demand =
-      std::max(size_demand, compute_pool_demand(observation.mean_load, observation.waiting_load));
+  const PoolLoad& load = observation.mean_load;
+  const bool is_sparse =
+      pool_size > overlay::untested_pool_size_max && load.slot_load < sparse_slot_load;
+  const double waiting_load = is_sparse ? 0 : observation.waiting_load;
+  const double demand = std::max(size_demand, compute_pool_demand(load, waiting_load));
   update_shortage(advance_time(now), demand - 1,
-                  std::max(size_demand, compute_shortage_demand(observation.mean_load,
-                                                                observation.waiting_load)) -
-                      1);
+                  std::max(size_demand, compute_shortage_demand(load, waiting_load)) - 1);
+  may_serve_own_demand_ = !is_sparse;
+  budget_.add_observation(now, compute_pool_demand(load), observation.candidate_interval);
   empty_pool_doubling_count_ = 0;
   pool_uplink_kbps_ = std::min(observation.mean_load.uplink_kbps, sufficient_uplink_kbps);
   return draw_promotion(now, demand - 1, observation.candidate_interval);
 }
 
 bool Election::evaluate_own_demand(TimePoint now, double waiting_load, Duration elapsed) {
-  return waiting_load >= own_demand_min && draw_promotion(now, waiting_load, elapsed);
+  return waiting_load >= own_demand_min && may_serve_own_demand_ &&
+         draw_promotion(now, waiting_load, elapsed);
 }
 
 bool Election::draw_promotion(TimePoint now, double deficit, Duration interval) {
@@ -158,53 +150,34 @@ bool Election::draw_promotion(TimePoint now, double deficit, Duration interval) 
          random_.draw_bernoulli(std::min(probability, promotion_probability_max));
 }
 
-bool Election::evaluate_empty_pool(TimePoint now, PoolLoss loss, double supernodes_per_candidate,
-                                   bool is_asked_by_clients) {
+bool Election::evaluate_empty_pool(TimePoint now, bool is_confirmed, bool is_asked_by_clients) {
   const Duration elapsed = advance_time(now);
   update_shortage(elapsed, 1, 1);
   pool_uplink_kbps_ = 0;
-  if (loss == PoolLoss::refuted) {
+  budget_.add_silence(elapsed);
+  may_serve_own_demand_ = is_confirmed || budget_.is_replacement();
+  if (!may_serve_own_demand_) {
     return false;
   }
   // The restart itself has lowered the scores of former supernodes.
-  if (loss == PoolLoss::credible ? is_asked_by_clients && is_usable(now)
-                                 : is_replacement(now, supernodes_per_candidate)) {
+  if (is_asked_by_clients && is_usable(now)) {
     return true;
   }
   if (!is_qualified(now)) {
     return false;
   }
-  const double rate =
-      (loss == PoolLoss::credible ? empty_pool_promotion_rate : unconfirmed_loss_promotion_rate) *
-      std::exp2(empty_pool_doubling_count_);
-  empty_pool_doubling_count_ +=
-      to_seconds(elapsed) / to_seconds(loss == PoolLoss::credible ? empty_pool_doubling_time
-                                                                  : unconfirmed_loss_doubling_time);
+  const double rate = empty_pool_promotion_rate * std::exp2(empty_pool_doubling_count_);
+  empty_pool_doubling_count_ += to_seconds(elapsed) / to_seconds(empty_pool_doubling_time);
   return random_.draw_bernoulli(rate * to_seconds(elapsed));
 }
 
-// The survivors are too congested to answer gossip, so the failure itself lowers the threshold.
-bool Election::evaluate_mass_failure(TimePoint now, double supernodes_per_candidate,
-                                     bool has_candidates, PoolLoss loss) {
+// If a share f of the pool fails at once, f^3 of the candidates lose all three attachments, about
+// 10 s before the gossiped load shows it. The survivors are too congested to answer gossip, so the
+// failure itself lowers the threshold.
+bool Election::evaluate_mass_failure(TimePoint now, bool has_candidates) {
   shortage_seconds_ += (has_candidates ? 1 : 2) * to_seconds(promotion_time_constant);
   pool_uplink_kbps_ /= 2;
-  if (now >= mass_failure_end_time_) {
-    mass_failure_end_time_ = now + mass_failure_duration;
-    return is_replacement(now, supernodes_per_candidate);
-  }
-  return loss == PoolLoss::credible && is_qualified(now) &&
-         random_.draw_bernoulli(mass_failure_probability_min);
-}
-
-bool Election::is_replacement(TimePoint now, double supernodes_per_candidate) {
-  if (!is_qualified(now)) {
-    return false;
-  }
-  if (!replacement_rank_) {
-    replacement_rank_ = random_.draw_fraction();
-  }
-  return *replacement_rank_ <
-         std::max(supernodes_per_candidate / usable_candidate_share, mass_failure_probability_min);
+  return is_replacement(now);
 }
 
 bool Election::evaluate_surplus(TimePoint now, const PoolLoad& mean_load, std::size_t pool_size) {
@@ -231,6 +204,7 @@ bool Election::evaluate_surplus(TimePoint now, const PoolLoad& mean_load, std::s
 
 void Election::start_term(TimePoint now) {
   term_start_time_ = now;
+  budget_.start_term();
   surplus_duration_ = {};
   empty_pool_doubling_count_ = 0;
 }

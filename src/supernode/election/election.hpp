@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "overlay/component.hpp"
-#include "supernode/election/pool_loss_evidence.hpp"
+#include "supernode/election/replacement_budget.hpp"
 #include "supernode/election/uptime_tracker.hpp"
 #include "supernode/pool/pool_gossip.hpp"
 
@@ -14,6 +14,10 @@ inline constexpr std::size_t pool_size_min = attachments_max + 1;
 
 /// 170 primary clients per supernode. The gap to the target keeps the pool from oscillating.
 inline constexpr double surplus_demand = 0.85;
+
+/// Below this mean load, clients do not wait for lack of supernodes, and more would only add to the
+/// index's traffic. It bounds the pool at four times what its attached clients need.
+inline constexpr double sparse_slot_load = 0.25;
 
 /// Returns the least uplink that is worth a supernode: 160 kbit/s, or what the index needs if the
 /// rest of the pool is much faster.
@@ -30,9 +34,10 @@ double compute_shortage_demand(const PoolLoad& mean_load, double waiting_load = 
 class Election {
  public:
   Election(const overlay::PeerConfig& config, Random& random, overlay::StateStore& store)
-      : config_(config), random_(random), uptime_(store) {}
+      : config_(config), random_(random), uptime_(store), budget_(random) {}
 
   UptimeTracker& get_uptime_tracker() { return uptime_; }
+  ReplacementBudget& get_replacement_budget() { return budget_; }
 
   void set_uplink(std::uint32_t kbps, bool is_measured) {
     uplink_kbps_ = kbps;
@@ -52,16 +57,14 @@ class Election {
   /// Each returns whether to promote now. `pool_size` is the number of known supernodes.
   bool evaluate_observation(TimePoint now, const PoolObservation& observation,
                             std::size_t pool_size);
-  /// `is_asked_by_clients` means that they have cached this peer. If the `loss` is unconfirmed,
-  /// only the replacements promote at once.
-  bool evaluate_empty_pool(TimePoint now, PoolLoss loss, double supernodes_per_candidate,
-                           bool is_asked_by_clients);
-  /// All of this peer's own attachments have failed together. `supernodes_per_candidate` is 0 if it
-  /// is unknown. Without `has_candidates`, a peer without history has no better one to wait for.
-  bool evaluate_mass_failure(TimePoint now, double supernodes_per_candidate = 0,
-                             bool has_candidates = true, PoolLoss loss = PoolLoss::credible);
+  /// `is_asked_by_clients` means that they have cached this peer. Unless the directory has
+  /// confirmed that the pool is empty, only the replacements promote.
+  bool evaluate_empty_pool(TimePoint now, bool is_confirmed, bool is_asked_by_clients);
+  /// All of this peer's own attachments have failed together. Without `has_candidates`, a peer
+  /// without history has no better one to wait for.
+  bool evaluate_mass_failure(TimePoint now, bool has_candidates = true);
   /// Returns whether this peer is qualified, and among those that would replace a failed pool.
-  bool is_replacement(TimePoint now, double supernodes_per_candidate);
+  bool is_replacement(TimePoint now) { return is_qualified(now) && budget_.is_replacement(); }
   /// `waiting_load` is that of the clients that remember this peer as a supernode and ask it.
   bool evaluate_own_demand(TimePoint now, double waiting_load, Duration elapsed);
 
@@ -89,13 +92,14 @@ class Election {
   const overlay::PeerConfig& config_;
   Random& random_;
   UptimeTracker uptime_;
+  ReplacementBudget budget_;
   std::uint32_t uplink_kbps_ = config_.supernode.uplink_kbps;
   bool is_uplink_measured_ = true;
   /// The mean of the pool, as last observed; 0 for an empty pool.
   std::uint32_t pool_uplink_kbps_ = 0;
-  /// In [0, 1). It is drawn once, so that clients can learn the replacements before the failure.
-  std::optional<double> replacement_rank_;
   double deficit_ = 0;
+  /// False while the pool is sparse, or is silent and this peer is no replacement.
+  bool may_serve_own_demand_ = true;
   /// The integral of the deficit, capped at 1, over the current shortage.
   double shortage_seconds_ = 0;
   /// How long this peer has been qualified and has found no supernode, in doubling times.
@@ -104,7 +108,6 @@ class Election {
   std::optional<TimePoint> evaluation_time_;
   TimePoint term_start_time_;
   TimePoint term_end_time_;
-  TimePoint mass_failure_end_time_ = TimePoint::min();
   TimePoint backoff_end_time_ = TimePoint::min();
 };
 

@@ -63,18 +63,14 @@ std::size_t RoleReporter::count_listed_supernodes(TimePoint now) const {
   return has_reported() && now - sample_time_ <= listing_lifetime ? sample_.supernodes.size() : 0;
 }
 
-double RoleReporter::compute_supernodes_per_candidate(TimePoint failure_time,
-                                                      double supernode_count_max) const {
-  const double listed_count =
-      has_sample_since(failure_time) ? previous_supernode_count_ : sample_.supernode_count;
-  const double supernode_count = std::min(listed_count, supernode_count_max);
-  const double surplus_count = listed_count - supernode_count;
+std::optional<std::uint32_t> RoleReporter::count_candidates(std::size_t cached_count) const {
   if (sample_.candidate_count > 0) {
-    return supernode_count / (sample_.candidate_count + surplus_count);
+    return sample_.candidate_count;
   }
-  return sample_.partners.size() < listed_partner_count_max
-             ? supernode_count / (static_cast<double>(sample_.partners.size() + 1) + surplus_count)
-             : 0;
+  const std::size_t other_count = has_reported() ? sample_.partners.size() : cached_count;
+  return other_count < listed_partner_count_max
+             ? std::optional(static_cast<std::uint32_t>(other_count + 1))
+             : std::nullopt;
 }
 
 void RoleReporter::handle_result(TimePoint now, Role role, Result<overlay::PoolSample> result) {
@@ -93,7 +89,6 @@ void RoleReporter::handle_result(TimePoint now, Role role, Result<overlay::PoolS
   failure_count_ = 0;
   reported_role_ = role;
   sample_time_ = now;
-  previous_supernode_count_ = sample_.supernode_count;
   sample_ = *std::move(result);
   std::erase(sample_.supernodes, sample_.observed_address);
   std::erase(sample_.partners, sample_.observed_address);

@@ -34,18 +34,15 @@ class RoleReporter {
   bool is_directory_reachable() const { return reported_role_ && failure_count_ == 0; }
   /// Returns whether a report has had no answer, not even a refusal, after three transmissions.
   bool is_directory_silent(TimePoint now) const;
-  /// Call from the SampleHandler.
-  Duration get_round_trip() const { return sample_time_ - report_time_; }
   bool has_reported() const { return reported_role_.has_value(); }
   bool has_sample_since(TimePoint time) const { return has_reported() && sample_time_ >= time; }
   bool has_recent_sample(TimePoint now) const;
   /// Returns how many supernodes the sample lists, or 0 once the directory would have dropped any
   /// that has died since.
   std::size_t count_listed_supernodes(TimePoint now) const;
-  /// Without candidates, it counts the unproven peers, or returns 0 if the sample may omit some.
-  /// The supernodes are those from before `failure_time`, because drains and promotions change
-  /// their count at once. Those beyond `supernode_count_max` count as candidates.
-  double compute_supernodes_per_candidate(TimePoint failure_time, double supernode_count_max) const;
+  /// Without candidates, it counts this peer and the other unproven ones. Without any count, the
+  /// `cached_count` of candidates stands for those. Returns nothing if the list may omit some.
+  std::optional<std::uint32_t> count_candidates(std::size_t cached_count) const;
 
  private:
   void handle_result(TimePoint now, Role role, Result<overlay::PoolSample> result);
@@ -55,7 +52,6 @@ class RoleReporter {
   SampleHandler handle_sample_;
   overlay::PoolSample sample_;
   std::vector<Address> listing_queries_;
-  std::uint32_t previous_supernode_count_ = 0;
   std::optional<Role> reported_role_;
   TimePoint report_time_;
   TimePoint sample_time_;

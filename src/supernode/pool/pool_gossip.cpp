@@ -143,15 +143,14 @@ void PoolGossip::start_exchange(TimePoint now, const Address& partner, Candidacy
   request.set_is_cold_standby(candidacy == Candidacy::cold_standby);
   request.set_is_directory_silent(is_directory_silent_);
   const Duration exchange_timeout = compute_timeout(context_, 5, 3s);
-  port_.send_request(
-      now, port_.connect(now, partner), link::Channel::pool_gossip,
-      wire::serialize_message(request), exchange_timeout,
-      [this, partner, start_time = now](TimePoint now, std::optional<ByteView> payload) {
-        handle_response(now, partner, now - start_time, payload);
-      });
+  port_.send_request(now, port_.connect(now, partner), link::Channel::pool_gossip,
+                     wire::serialize_message(request), exchange_timeout,
+                     [this, partner](TimePoint now, std::optional<ByteView> payload) {
+                       handle_response(now, partner, payload);
+                     });
 }
 
-void PoolGossip::handle_response(TimePoint now, const Address& partner, Duration round_trip,
+void PoolGossip::handle_response(TimePoint now, const Address& partner,
                                  std::optional<ByteView> payload) {
   const auto response = payload ? wire::parse_message<pool::Exchange>(*payload) : std::nullopt;
   if (!response) {
@@ -165,8 +164,7 @@ void PoolGossip::handle_response(TimePoint now, const Address& partner, Duration
   merge_sender(now, partner, *response);
   handle_answer_(now, {partner,
                        wire::to_address(response->observed_address()),
-                       {response->supernode_count(), response->candidate_count()},
-                       round_trip});
+                       {response->supernode_count(), response->candidate_count()}});
   if (response->has_load() && !filter_.is_evicted(partner)) {
     const std::uint32_t waiting_permille =
         is_recovering_from_stall_ ? 0 : response->waiting_permille();

@@ -35,8 +35,6 @@ struct GossipAnswer {
   Address responder;
   Address observed_address;
   PoolCounts counts;
-  /// With the handshake and any retransmissions.
-  Duration round_trip{};
 };
 
 /// Exchanges views of the pool with random supernodes. Supernodes spread their own load this way,
@@ -91,8 +89,7 @@ class PoolGossip final : private link::Handler {
 
  private:
   void handle_message(TimePoint now, const link::Message& message) override;
-  void handle_response(TimePoint now, const Address& partner, Duration round_trip,
-                       std::optional<ByteView> payload);
+  void handle_response(TimePoint now, const Address& partner, std::optional<ByteView> payload);
   pool::Exchange build_exchange(TimePoint now) const;
   void merge_request(TimePoint now, const link::Message& message, const pool::Exchange& request);
   void merge_sender(TimePoint now, const Address& sender, const pool::Exchange& exchange);
