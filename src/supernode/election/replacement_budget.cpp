@@ -9,7 +9,8 @@ namespace {
 
 /// The replacements for each supernode that the pool needs.
 constexpr double replacement_factor = 1.5;
-/// The same of the candidates that the directory counts, of which some have too slow an uplink.
+/// The same for a peer without an estimate of the qualified candidates. The directory also counts
+/// those whose uplinks are too slow.
 constexpr double listed_replacement_factor = 3;
 /// Of the target of a supernode. Demotion keeps a healthy pool above 0.85.
 constexpr double healthy_load_min = 0.75;
@@ -86,8 +87,8 @@ double ReplacementBudget::compute_share() const {
     // Promoted candidates are counted too, or each promotion would raise the share.
     const double count = *candidate_count_ + (needed_count_ ? surplus_count_ : 0);
     share_min = replacement_count_min / count;
-    if (needed_count_) {
-      share = std::min(share.value_or(1), listed_replacement_factor * *needed_count_ / count);
+    if (!share && needed_count_) {
+      share = listed_replacement_factor * *needed_count_ / count;
     }
   }
   const double doubling_count =
