@@ -11,7 +11,9 @@ class ReplacementBudgetTest : public testing::Test {
  protected:
   void add_sample(std::uint32_t supernode_count, std::uint32_t candidate_count,
                   std::optional<std::uint64_t> client_count) {
-    budget.add_sample({.supernodes = {Address{1, 1}}, .supernode_count = supernode_count, .primary_client_count = client_count},
+    budget.add_sample({.supernodes = {Address{1, 1}},
+                       .supernode_count = supernode_count,
+                       .primary_client_count = client_count},
                       target_client_count);
     budget.set_candidate_count(candidate_count);
   }
