@@ -1,6 +1,6 @@
 # Timeouts everywhere promote every candidate
 
-**Fixed for slow paths and late links. Supernodes that are short of CPU time still promote others, on purpose.**
+**This was the first fix. [One budget](../decisions/replacement-budget.md) has since replaced `PoolLossEvidence` and its tests.**
 
 In a real run of `consumer-flash` whose machines ran out of CPU time, the pool grew for minutes, from 1,635 to 3,547 supernodes of 14 primary clients each.
 In simulation, 35% loss and 0.5 to 3 s of extra delay at every host did the same: 2,000 clients went from 11 to 170 supernodes, and peers behind a NAT served untested.
@@ -17,7 +17,7 @@ I had listed four causes from reading the code, with the repeated draw after a m
 
 ## Fix
 
-[The manual](../../docs/supernodes.md) has the rules, and `PoolLossEvidence` the code. The directory does not know how many sessions are online, so it reports the supernodes' primary clients.
+`PoolLossEvidence` classified each suspected loss. The directory does not know how many sessions are online, so it reports the supernodes' primary clients.
 
 | Variant; each adds to those above | Promoted of 60 candidates under loss and delay, seeds 3 to 5 | Starved `consumer-flash`: failed calls of 85; time to callable, p95 |
 |---|---|---|

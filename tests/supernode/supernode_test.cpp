@@ -512,6 +512,21 @@ TEST_F(ElectionRulesTest, PromotionIsProportionalToTheDeficitInSlotsOrUplink) {
               0.2 * base_count);
 }
 
+TEST_F(ElectionRulesTest, WaitingClientsDoNotGrowASparsePool) {
+  const auto count_for_waiting_clients = [&](double slot_load, std::size_t pool_size) {
+    int count = 0;
+    for (int trial = 0; trial < 1000; ++trial) {
+      count +=
+          election.evaluate_observation(now, {{.slot_load = slot_load}, 2, 1s}, pool_size) ? 1 : 0;
+      count += election.evaluate_own_demand(now, 2, 1s) ? 1 : 0;
+    }
+    return count;
+  };
+  EXPECT_EQ(count_for_waiting_clients(0.24, 40), 0);
+  EXPECT_GT(count_for_waiting_clients(0.26, 40), 500);
+  EXPECT_GT(count_for_waiting_clients(0, overlay::untested_pool_size_max), 500);
+}
+
 TEST_F(ElectionRulesTest, SlowOrUnmeasuredUplinkQualifiesOnlyAsAShortageLasts) {
   const auto measure_wait = [&](std::uint32_t uplink_kbps, bool is_measured) {
     Election candidate(config, random, store);
