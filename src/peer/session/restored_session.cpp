@@ -289,14 +289,6 @@ void Session::extend_certificate(TimePoint now) {
                  if (response && response->needs_replacement()) {
                    require_replacement();
                    expedite_resume(now);
-                   // Only the grant shows whether a choice from the state directory is outdated,
-                   // so the first one that is stored without it must reveal nothing.
-                   if (active_ && !has_grant() && is_resume_postponed() &&
-                       !active_->is_storing_presence &&
-                       (active_->unstored_presence == Presence::invisible ||
-                        active_->presence_sequence > 0)) {
-                     send_unstored_presence(now);
-                   }
                  } else if (response && was_settled && sequence == active_->write_sequence) {
                    active_->may_need_replacement = false;
                  }

@@ -521,7 +521,7 @@ bool Session::is_ready_to_exit() const {
       (stored && stored->needs_replacement && sign_in_.is_resume_attempt_open())) {
     return false;
   }
-  return !has_grant() || active_->unstored_presence != Presence::invisible ||
+  return !active_ || active_->unstored_presence != Presence::invisible ||
          active_->presence_failure_count > 0;
 }
 

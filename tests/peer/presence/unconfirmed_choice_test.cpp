@@ -2,6 +2,7 @@
 #include "crypto/key_chain.hpp"
 #include "directory/core/account.hpp"
 #include "peer/presence/whole_peer_fixture.hpp"
+#include "protocol/directory/datagram_type.hpp"
 
 namespace cedarline::test {
 namespace {
@@ -41,6 +42,25 @@ TEST_F(UnconfirmedChoiceTest, ExitDoesNotWaitForTheBackoffAfterAnOutage) {
   network.run_for(5min);
   network.filter = nullptr;
   EXPECT_TRUE(ann->stop_gracefully(reply_deadline));
+  EXPECT_EQ(add_peer("ann", SupernodeMode::never).get_status().presence, invisible);
+}
+
+TEST_F(UnconfirmedChoiceTest, ExitWaitsForInvisibleWithoutAGrant) {
+  ASSERT_TRUE(ann->stop_gracefully(1s));
+  const auto drop_resumes = [](const Packet& packet) {
+    return !directory::has_type(packet.datagram, directory::DatagramType::resume_request) &&
+           wire::parse_header(packet.datagram)->family != wire::Family::tunnel &&
+           packet.destination.protocol == Protocol::udp;
+  };
+  network.filter = drop_resumes;
+  PeerDevice restarted(cluster, Address{0x0c000001, 5000}, SupernodeMode::never, ann->records);
+  ASSERT_TRUE(network.run_until([&] { return restarted.get_status().is_signed_in; }, 1min));
+  // The first transmission of the choice is lost.
+  network.filter = [&](const Packet& packet) { return packet.source != restarted.host.address; };
+  ASSERT_FALSE(restarted.run_command({.kind = set_presence, .presence = invisible}).error);
+  network.run_for(100ms);
+  network.filter = drop_resumes;
+  EXPECT_TRUE(restarted.stop_gracefully(reply_deadline));
   EXPECT_EQ(add_peer("ann", SupernodeMode::never).get_status().presence, invisible);
 }
 
