@@ -37,7 +37,11 @@ groups:
         labels: {severity: warning}
         annotations: {summary: A replica has not returned or joined. Another failure may stop the directory.}
       - alert: ReplicaUnstable
-        expr: changes(cedarline_directory_serving[10m]) > 6
+        # A dead process exports nothing, and a quick restart can fall between two scrapes.
+        expr: >-
+          changes(cedarline_directory_serving[10m]) > 6
+          or on (instance) (changes(up[10m]) > 6 and on (instance) count_over_time(cedarline_directory_serving[10m]))
+          or on (instance) resets(cedarline_directory_applied_entries_total[10m]) > 3
         labels: {severity: warning}
         annotations: {summary: A replica keeps losing its service.}
       - alert: ReplicaLinkDown
@@ -45,6 +49,7 @@ groups:
         expr: >-
           cedarline_directory_reachable_replicas < cedarline_directory_replicas
           and on () count(cedarline_directory_serving) == max(cedarline_directory_replicas)
+          or cedarline_directory_silent_raft_links > 0
         for: 10m
         labels: {severity: warning}
         annotations: {summary: A replica gets no answer from another that runs.}

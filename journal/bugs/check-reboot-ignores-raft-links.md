@@ -4,6 +4,9 @@
 
 **Cause.** `find_spare_replicas` reads `reachable_replicas`, which comes only from `PeerMonitor`'s polls of the control port. `PeerForwarder` does not report its failed connections.
 
-**Fix.** Not fixed yet, and no fix has been tried.
+**Fix.** etcd reads a stream from every other member, which carries a heartbeat every 1.7 s. `PeerForwarder` reports each replica from which no such connection has had input for 4 s, and the remaining majority must have no such link.
+The gauge `silent_raft_links` feeds `ReplicaLinkDown`. Counting failed connections instead would miss a firewall that drops packets.
 
-**Test.** `test_reboot_is_refused_if_the_other_replicas_have_no_raft_link` in `tests/e2e/test_operator_known_issues.py` is expected to fail.
+**Cost.** One field of the status. Recovery does not read it.
+
+**Tests.** `test_reboot_is_refused_if_the_other_replicas_have_no_raft_link`, `SpareReplicasTest.ExcludeTheOnlyReplicaWithRaftLinksToTheOthers`, and a case of `alert-rule-tests.yml`.

@@ -4,6 +4,8 @@
 
 **Cause.** Without a quorum, `Redirector::refresh_view` leaves `replica_count` 0, and `confirm_network` uses the outdated count of the operator's copy. It also counts replica indices at or above the count.
 
-**Fix.** Not fixed yet, and no fix has been tried.
+**Fix.** It needs a majority of each count that a replica states, and counts only the indexes below that. If none states one, it needs a majority of every count from three up to the number of addresses in either file.
 
-**Test.** `test_removed_replicas_confirm_no_configuration` in `tests/e2e/test_operator_known_issues.py` is expected to fail. It shows the case of removed replicas.
+**Cost.** While no replica states a count, it can refuse a true majority: replicas 2, 3 and 4 of five, which might be one of three.
+
+**Test.** `test_removed_replicas_confirm_no_configuration`. The case without a quorum has only the tester's script.

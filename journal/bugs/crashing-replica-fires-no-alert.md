@@ -4,6 +4,6 @@
 
 **Cause.** `ReplicaUnstable` counts changes of `cedarline_directory_serving`, which a dead process does not export. No rule counts restarts.
 
-**Fix.** Not fixed yet, and no fix has been tried.
+**Fix.** The rule also counts the changes of a replica's `up`, and the resets of its counter of applied entries, which show a restart between two scrapes.
 
-**Test.** `test_replica_that_crashes_every_minute_fires_an_alert` in `tests/e2e/test_operator_known_issues.py` is expected to fail.
+**Tests.** `test_replica_that_crashes_every_minute_fires_an_alert`, and a case of `alert-rule-tests.yml`.

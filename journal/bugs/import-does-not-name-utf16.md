@@ -4,6 +4,6 @@
 
 **Cause.** `parse_json_object` sees single lines, and the import lacks the check for a UTF-16 byte-order mark that TOML files get.
 
-**Fix.** Not fixed yet, and no fix has been tried.
+**Fix.** A file that starts with a UTF-16 byte-order mark gets the message that a TOML file gets.
 
-**Test.** `test_import_accepts_or_names_utf16` in `tests/e2e/test_operator_known_issues.py` is expected to fail.
+**Test.** `test_import_accepts_or_names_utf16`.

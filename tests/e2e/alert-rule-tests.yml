@@ -188,6 +188,23 @@ tests:
         eval_time: 11m
         exp_samples:
           - {labels: '{alertname="ReplicaUnstable", instance="evicted"}', value: 1}
+  - name: one replica restarts between scrapes, and another has no Raft link
+    interval: 15s
+    input_series:
+      - series: 'cedarline_directory_serving{instance="0"}'
+        values: 1x99
+      - series: 'cedarline_directory_applied_entries_total{instance="0"}'
+        values: 0+9x10 0+9x7 0+9x7 0+9x7 0+9x60
+      - series: 'cedarline_directory_silent_raft_links{instance="1"}'
+        values: 1x99
+      - series: 'up{instance="another service"}'
+        values: 1x10 0 1 0 1 0 1 0 1x60
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 11m
+        exp_samples:
+          - {labels: '{alertname="ReplicaUnstable", instance="0"}', value: 1}
+          - {labels: '{alertname="ReplicaLinkDown", instance="1"}', value: 1}
   - name: all replicas serve, but one link between them is cut
     interval: 15s
     input_series:

@@ -52,6 +52,9 @@ void AccountFile::index_lines() {
     if (input.bad()) {
       throw InputError(fmt::format("{}:{}: the line is unreadable", path_.string(), line.number));
     }
+    if (line.number == 1 && (buffer.starts_with("\xff\xfe") || buffer.starts_with("\xfe\xff"))) {
+      throw InputError(path_.string() + ": the encoding is UTF-16; save the file as UTF-8");
+    }
     std::int64_t consumed_size = input.gcount();
     line.size = consumed_size - (input.eof() ? 0 : 1);
     if (input.fail() && !input.eof()) {

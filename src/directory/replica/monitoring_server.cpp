@@ -96,6 +96,11 @@ void add_replication_metrics(MetricList& list, const ReplicaState& state,
   list.add_gauge(
       "reachable_replicas", "Replicas that answer it, itself included.",
       std::ranges::count_if(view.statuses, [](const auto& status) { return status.has_value(); }));
+  const recovery::ReplicaSet voters = recovery::find_generation_voters(view);
+  list.add_gauge(
+      "silent_raft_links", "Other voters from which its voting member gets no Raft traffic.",
+      voters[view.own_index] ? (voters & recovery::ReplicaSet(own.silent_raft_links())).count()
+                             : 0);
   list.add_gauge(
       "participants", "Replicas from which a new generation would form.",
       recovery::ReplicaSet(own.member().generation().configuration().participants()).count());

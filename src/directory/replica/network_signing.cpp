@@ -189,6 +189,41 @@ void update_history(const ReplicaConfig& config, bool replaces_signing_key,
   }
 }
 
+/// Returns the replica counts that `reports` state. If they state none, it returns every count up
+/// to `address_count` that a resize can yield, because the operator's files may predate one.
+std::set<std::uint32_t> list_possible_counts(const std::vector<status::ReplicaReport>& reports,
+                                             std::size_t address_count) {
+  constexpr std::size_t resized_count_min = 3;
+  std::set<std::uint32_t> counts;
+  for (const status::ReplicaReport& report : reports) {
+    if (report.status) {
+      counts.insert(report.status->replica_count);
+      counts.insert(report.status->recovery_advice.value_or(RecoveryAdvice()).replica_count);
+    }
+  }
+  counts.erase(0);
+  if (counts.empty()) {
+    for (std::size_t count = std::min(resized_count_min, address_count); count <= address_count;
+         ++count) {
+      counts.insert(count);
+    }
+  }
+  return counts;
+}
+
+/// Counts the replicas that have loaded `serial`. A removed one still answers, but is no member.
+std::size_t count_current_members(const std::vector<status::ReplicaReport>& reports,
+                                  std::uint32_t replica_count, std::uint32_t serial) {
+  std::set<std::uint32_t> indexes;
+  for (const status::ReplicaReport& report : reports) {
+    if (report.status && report.status->replica_index < replica_count &&
+        report.status->network_serial >= serial) {
+      indexes.insert(report.status->replica_index);
+    }
+  }
+  return indexes.size();
+}
+
 }  // namespace
 
 SigningResult sign_network(const SigningOptions& options) {
@@ -266,26 +301,22 @@ std::uint32_t confirm_network(const fs::path& config_file, Duration timeout) {
   const overlay::NetworkConfig network = config::load_unresolved_network_file(config.network_file);
   for (const TimePoint deadline = runtime::read_boot_clock() + timeout;;
        std::this_thread::sleep_for(200ms)) {
-    std::set<std::uint32_t> current_indexes;
-    // The operator's copy of peer_addresses may predate a resize.
-    std::size_t replica_count = 0;
-    for (const status::ReplicaReport& report : query_own_replicas(network, config)) {
-      if (report.status) {
-        replica_count = std::max<std::size_t>(replica_count, report.status->replica_count);
-        if (report.status->network_serial >= network.serial) {
-          current_indexes.insert(report.status->replica_index);
-        }
-      }
-    }
-    replica_count = replica_count != 0 ? replica_count : config.peer_addresses.size();
-    if (recovery::Quorum::from_replica_count(replica_count).is_reached_by(current_indexes.size())) {
+    const std::vector<status::ReplicaReport> reports = query_own_replicas(network, config);
+    const std::set<std::uint32_t> counts = list_possible_counts(
+        reports, std::max(config.peer_addresses.size(), network.replicas.size()));
+    const auto unconfirmed_count = std::ranges::find_if(counts, [&](std::uint32_t count) {
+      return !recovery::Quorum::from_replica_count(count).is_reached_by(
+          count_current_members(reports, count, network.serial));
+    });
+    if (unconfirmed_count == counts.end()) {
       return network.serial;
     }
     if (runtime::read_boot_clock() >= deadline) {
       throw std::runtime_error(fmt::format(
           "configuration {} is not in force: {} of {} replicas have loaded it, so the previous "
           "keys may still be accepted; copy the files, and send SIGHUP",
-          network.serial, current_indexes.size(), replica_count));
+          network.serial, count_current_members(reports, *unconfirmed_count, network.serial),
+          *unconfirmed_count));
     }
   }
 }

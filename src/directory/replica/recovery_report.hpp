@@ -46,6 +46,14 @@ inline std::optional<RecoveryAdvice> find_recovery_advice(const recovery::Cluste
       .copy_count = static_cast<std::uint8_t>(recovery::count_guaranteed_copies(view))};
 }
 
+/// A firewall can pass the control port, over which the statuses arrive, and block Raft's.
+inline bool have_raft_links(const recovery::ClusterView& view, recovery::ReplicaSet replicas) {
+  return recovery::is_subset(
+      replicas, view.select_replicas([&](const recovery::ReplicaStatus& status) {
+        return (replicas & recovery::ReplicaSet(status.silent_raft_links())).none();
+      }));
+}
+
 /// Returns the replicas without any one of which a connected majority would still serve. During a
 /// change of the count, that is a majority of the larger one.
 inline recovery::ReplicaSet find_spare_replicas(const recovery::ClusterView& view) {
@@ -58,7 +66,7 @@ inline recovery::ReplicaSet find_spare_replicas(const recovery::ClusterView& vie
   for (std::uint32_t index = 0; index < view.get_replica_count(); ++index) {
     const recovery::ReplicaSet others = recovery::ReplicaSet(serving).reset(index);
     spare[index] = view.get_service_quorum().is_reached_by(others.count()) &&
-                   recovery::are_connected(view, others);
+                   recovery::are_connected(view, others) && have_raft_links(view, others);
   }
   return spare;
 }

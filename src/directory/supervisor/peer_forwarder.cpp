@@ -34,6 +34,8 @@ constexpr Duration accept_retry_interval = 50ms;
 /// retransmission back-off would otherwise keep it silent for seconds after a partition has healed.
 constexpr Duration silence_timeout = 1s;
 constexpr Duration silence_check_interval = 200ms;
+/// etcd reads a stream from every other member, which sends a heartbeat on it every 1.7 s.
+constexpr Duration raft_link_timeout = 4s;
 /// An accepted connection is closed once its data has been unacknowledged for this long. etcd
 /// applies a member's removal only after its blocked write to that member has ended, which by its
 /// own timeouts takes up to 10 s, and meanwhile the leader commits nothing.
@@ -72,7 +74,9 @@ struct Connection {
   /// Null if the other replica has opened the connection.
   const PeerMonitor* peer = nullptr;
   Address remote_address;
+  std::uint32_t peer_index = 0;
   TimePoint last_input_time = runtime::read_boot_clock();
+  bool has_input = false;
   CopyBuffer outgoing_buffer;
   CopyBuffer incoming_buffer;
 };
@@ -104,6 +108,7 @@ void copy_stream(const std::shared_ptr<Connection>& connection, Input& input, Ou
                             connection->close_sockets();
                           } else if (&buffer == &connection->incoming_buffer) {
                             connection->last_input_time = runtime::read_boot_clock();
+                            connection->has_input = true;
                             write_output();
                           } else {
                             wait_for_open_gate(connection, write_output);
@@ -218,6 +223,19 @@ class PeerForwarder::Worker {
     });
   }
 
+  recovery::ReplicaSet find_silent_links(TimePoint now) const {
+    recovery::ReplicaSet silent = recovery::make_replica_range(peer_address_count_max);
+    silent.reset(state_.options.replica_index);
+    for (const auto& reference : connections_) {
+      if (const auto connection = reference.lock();
+          connection && connection->has_input && connection->remote_socket.is_open() &&
+          now - connection->last_input_time <= raft_link_timeout) {
+        silent.reset(connection->peer_index);
+      }
+    }
+    return silent;
+  }
+
   void close_stale_connections() {
     const TimePoint now = runtime::read_boot_clock();
     for (const auto& reference : connections_) {
@@ -228,6 +246,7 @@ class PeerForwarder::Worker {
         connection->close_sockets();
       }
     }
+    state_.silent_raft_links = find_silent_links(now).to_ulong();
     silence_timer_.expires_after(silence_check_interval);
     silence_timer_.async_wait([this](std::error_code) { close_stale_connections(); });
   }
@@ -244,6 +263,7 @@ class PeerForwarder::Worker {
         const auto connection =
             std::make_shared<Connection>(state_.snapshot_gate, std::move(socket), listener.peer);
         std::erase_if(connections_, [](const auto& reference) { return reference.expired(); });
+        connection->peer_index = index;
         connections_.push_back(connection);
         const Address address =
             etcd::get_member_address(connection->remote_address, listener.address.slot);

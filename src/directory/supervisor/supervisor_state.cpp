@@ -65,6 +65,7 @@ recovery::ReplicaStatus SupervisorState::get_own_status() const {
   }
   status.set_signed_history(signed_history.load());
   status.set_is_fenced(is_fenced);
+  status.set_silent_raft_links(silent_raft_links);
   status.set_sync_duration_ms(get_sync_duration() / 1ms);
   status.set_state_machine_version(state_machine_version);
   status.set_target_replica_count(target_replica_count);

@@ -90,6 +90,9 @@ class SupervisorState {
   /// Reported while store_status has no keys, which only the client service sets.
   Guarded<recovery::KeyStatus> loaded_key_status;
 
+  /// Written by PeerForwarder. See ReplicaStatus::silent_raft_links.
+  std::atomic<std::uint32_t> silent_raft_links = 0;
+
   /// Copied from the HistoryFence.
   Guarded<std::string> signed_history;
   std::atomic<bool> is_fenced = false;

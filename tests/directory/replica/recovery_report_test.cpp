@@ -30,6 +30,12 @@ TEST(SpareReplicasTest, ExcludeTheOnlyReplicaThatLinksTheOthers) {
   EXPECT_EQ(find_spare_replicas(view), 0b110);
 }
 
+TEST(SpareReplicasTest, ExcludeTheOnlyReplicaWithRaftLinksToTheOthers) {
+  ClusterView view = make_serving_view(3);
+  view.statuses[1]->set_silent_raft_links(0b111100);
+  EXPECT_EQ(find_spare_replicas(view), 0b110);
+}
+
 TEST(SpareReplicasTest, CountTheAddressesOfAPendingAddition) {
   ClusterView view = make_serving_view(3);
   view.statuses.resize(4);

@@ -1,4 +1,4 @@
-"""Open bugs of the operator's tools. Only `pytest.fail` counts as the expected failure."""
+"""The operator's checks, alerts and messages report the real state."""
 
 import contextlib
 import json
@@ -13,8 +13,7 @@ import pytest
 
 from administration import Admin
 from cluster import PEER_PORT, Cluster, Replica
-from driver import read_clock, run_cedarline
-from known_issues import mark_known_issue
+from driver import read_clock, run_cedarline, wait_until
 from test_import import write_lines
 from test_key_files import publish_files, rotate_keys
 from test_resize import remove_replicas
@@ -51,7 +50,6 @@ def forward_control_port(cluster: Cluster, target: Replica) -> str:
     return f"{host}:{PEER_PORT}"
 
 
-@mark_known_issue("check-reboot-ignores-raft-links")
 def test_reboot_is_refused_if_the_other_replicas_have_no_raft_link(cluster: Cluster) -> None:
     leader, *followers = cluster.list_leader_first()
     for source, target in (followers, followers[::-1]):
@@ -65,11 +63,12 @@ def test_reboot_is_refused_if_the_other_replicas_have_no_raft_link(cluster: Clus
                                                 cluster.replicas.index(leader))["ok"]:
             pytest.fail("check-reboot passes")
         time.sleep(0.5)
+    for follower in followers:
+        wait_until(lambda: follower.get_metric("silent_raft_links") == 1)
     if not leader.get_health()["is_leader"]:
         pytest.skip("the leader has changed, which alone makes check-reboot refuse")
 
 
-@mark_known_issue("confirm-network-accepts-a-minority")
 @pytest.mark.parametrize("cluster", [5], indirect=True)
 def test_removed_replicas_confirm_no_configuration(cluster: Cluster) -> None:
     operator = Replica(cluster.directory / "operator", cluster.replicas[0].host)
@@ -84,7 +83,6 @@ def test_removed_replicas_confirm_no_configuration(cluster: Cluster) -> None:
     assert "is not in force" in result.stderr
 
 
-@mark_known_issue("crashing-replica-fires-no-alert")
 def test_replica_that_crashes_every_minute_fires_an_alert(tmp_path: Path) -> None:
     def is_alert_firing(serving_values: str) -> bool:
         test = {"interval": "15s", "input_series": [
@@ -102,7 +100,6 @@ def test_replica_that_crashes_every_minute_fires_an_alert(tmp_path: Path) -> Non
         pytest.fail("ReplicaUnstable does not fire for a replica that exports nothing while down")
 
 
-@mark_known_issue("import-does-not-name-utf16")
 def test_import_accepts_or_names_utf16(tmp_path: Path) -> None:
     command = write_lines(Cluster(tmp_path, 1), [{"user": "ann", "password": "x"}])
     accounts_file = tmp_path / "accounts.jsonl"
