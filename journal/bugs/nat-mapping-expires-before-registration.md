@@ -4,6 +4,8 @@
 
 **Cause.** `Line::registration_lifetime_max` is 120 s, and the gateway sends nothing to a registered phone. Linux keeps the mapping of one brief exchange for 30 s.
 
-**Fix.** Not fixed yet, and no fix has been tried.
+**Fix.** The gateway sends a registered phone one OPTIONS every 20 s, without a transaction. Unlike an empty line, it draws a response, which also refreshes a NAT that counts only outgoing packets.
 
-**Test.** `test_registered_phone_keeps_its_nat_mapping` in `tests/e2e/test_sip_known_issues.py` is expected to fail. It uses no NAT, and checks that the gateway is silent for 30 s of a longer registration.
+**Cost.** Two datagrams for each phone every 20 s.
+
+**Test.** `test_registered_phone_keeps_its_nat_mapping`.

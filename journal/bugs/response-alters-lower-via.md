@@ -4,6 +4,6 @@
 
 **Cause.** `parse_via` in `sip_stack.cpp` runs for every Via header, but Sofia-SIP replaces its placeholder only in the topmost.
 
-**Fix.** Not fixed yet, and no fix has been tried.
+**Fix.** Only the topmost Via is checked and changed, because no response is sent to another.
 
-**Test.** `test_response_repeats_a_lower_via_unchanged` in `tests/e2e/test_sip_known_issues.py` is expected to fail.
+**Test.** `test_response_repeats_a_lower_via_unchanged`.

@@ -4,6 +4,6 @@
 
 **Cause.** `Dialog::send_probe` uses OPTIONS, and ends the call only on 481, 408 or a transport error. RFC 3261, 12.2.2, lets a phone answer 200 without the dialog.
 
-**Fix.** Not fixed yet, and no fix has been tried.
+**Fix.** The probe is an INFO without a body, which a phone without the dialog must refuse with 481 (RFC 2976). As before, any other refusal keeps the call. A re-INVITE would show the same, but makes a muted phone renegotiate every minute.
 
-**Test.** `test_call_ends_if_a_restarted_phone_accepts_every_options` in `tests/e2e/test_sip_known_issues.py` is expected to fail. A scripted phone answers as baresip does.
+**Test.** `test_call_ends_if_a_restarted_phone_accepts_every_options`. `test_call_of_a_restarted_phone_ends` now expects INFO.

@@ -6,4 +6,4 @@
 
 **Fix.** Not fixed yet, and no fix has been tried.
 
-**Test.** `test_response_to_a_trunk_goes_to_the_port_in_via` in `tests/e2e/test_sip_known_issues.py` is expected to fail.
+**Test.** `test_response_to_a_trunk_goes_to_the_port_in_via` in `tests/e2e/test_sip_interoperability.py` is expected to fail.

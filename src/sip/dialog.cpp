@@ -123,9 +123,11 @@ void Dialog::set_hold(bool is_holding) {
   send_due_request();
 }
 
+// A user agent may accept OPTIONS without looking for its dialog, but must refuse such an INFO with
+// 481 (RFC 2976, section 2.2).
 void Dialog::send_probe() {
   if (state_ == State::established && !sent_request_) {
-    send_request(sip_method_options);
+    send_request(sip_method_info);
   }
 }
 

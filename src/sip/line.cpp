@@ -9,6 +9,8 @@ namespace cedarline::sip {
 namespace {
 
 constexpr Duration session_linger_time = 2s;
+/// Linux's NAT forgets a mapping after 30 s.
+constexpr Duration keepalive_interval = 20s;
 constexpr const char* superseded_phrase = "Account Signed In Elsewhere";
 
 std::chrono::seconds get_requested_lifetime(const sip_contact_t& contact, const sip_t& request) {
@@ -36,9 +38,9 @@ void Line::handle_register(Message request) {
        contact = contact->m_next) {
     url_t url = *contact->m_url;
     url.url_headers = nullptr;
-    const Registration registration{url_as_string(msg_home(request.get()), &url),
-                                    get_source_address(request.get()),
-                                    now + get_requested_lifetime(*contact, fields)};
+    const Registration registration{
+        url_as_string(msg_home(request.get()), &url), get_source_address(request.get()),
+        now + get_requested_lifetime(*contact, fields), now + keepalive_interval};
     const bool is_removal = registration.expiry_time == now;
     if (url.url_type != url_sip && !(is_removal && url.url_type == url_any)) {
       if (contact != fields.sip_contact) {
@@ -119,6 +121,10 @@ void Line::handle_tick(TimePoint now) {
   complete_registration(now);
   if (registration_ && now >= registration_->expiry_time) {
     registration_.reset();
+  }
+  if (registration_ && now >= registration_->keepalive_time) {
+    registration_->keepalive_time = now + keepalive_interval;
+    resources_.stack.send_keepalive(registration_->source, registration_->contact);
   }
   if (has_call() && session_.get_state() == Session::State::superseded) {
     bridges_.back()->end_call(403, superseded_phrase);

@@ -8,7 +8,7 @@ namespace cedarline::sip {
 /// lines are always signed in, and a phone's while it is registered or in a call.
 class Line {
  public:
-  /// Also keeps a NAT's mapping open, and bounds how long a restart hides the phones.
+  /// Bounds how long a restart hides the phones.
   static constexpr std::chrono::seconds registration_lifetime_max = 120s;
   /// Ended calls whose last SIP transaction is still open.
   static constexpr std::size_t closing_bridge_count_max = 4;
@@ -42,6 +42,7 @@ class Line {
     std::string contact;
     Address source;
     TimePoint expiry_time;
+    TimePoint keepalive_time;
   };
 
   void handle_event(const Event& event);

@@ -22,10 +22,15 @@ namespace cedarline::sip {
 namespace {
 
 /// Sofia responds at the host that a request's Via names, and resolves a name there with a blocking
-/// call, which would let anyone stall the gateway. So each Via must name an IP, and no `maddr`.
+/// call, which would let anyone stall the gateway. So the topmost Via must name an IP, and no
+/// `maddr`. The others are only copied into the response.
 issize_t parse_via(su_home_t* home, msg_header_t* header, char* text, isize_t size) {
   header->sh_class = sip_via_class;
   const issize_t result = sip_via_class->hc_parse(home, header, text, size);
+  // The parser's `home` is the message, which gets each header after it is parsed.
+  if (sip_object(reinterpret_cast<msg_t*>(home))->sip_via != nullptr) {
+    return result;
+  }
   const auto* via = reinterpret_cast<const sip_via_t*>(header);
   if (result < 0 || via->v_maddr != nullptr) {
     return -1;
@@ -136,6 +141,29 @@ void SipStack::run_posted_callbacks() {
 void SipStack::reply_statelessly(Message request, int status, const std::string& header) {
   nta_msg_treply(agent_.get(), request.release(), status, sip_status_phrase(status),
                  TAG_IF(!header.empty(), SIPTAG_HEADER_STR(header.c_str())), TAG_END());
+}
+
+void SipStack::send_keepalive(const Address& destination, const std::string& request_uri) {
+  msg_t* const message = nta_msg_create(agent_.get(), 0);
+  if (message == nullptr) {
+    return;
+  }
+  su_home_t* const home = msg_home(message);
+  const std::string from =
+      fmt::format("<sip:gateway@invalid>;tag={}", nta_agent_newtag(home, "%s", agent_.get()));
+  const std::string to = fmt::format("<{}>", request_uri);
+  const std::string route = fmt::format("sip:{};transport=udp", to_string(destination));
+  if (sip_add_tl(message, sip_object(message),
+                 SIPTAG_REQUEST(sip_request_create(home, SIP_METHOD_OPTIONS,
+                                                   URL_STRING_MAKE(request_uri.c_str()), nullptr)),
+                 SIPTAG_MAX_FORWARDS_STR("70"), SIPTAG_FROM_STR(from.c_str()),
+                 SIPTAG_TO_STR(to.c_str()), SIPTAG_CALL_ID(sip_call_id_create(home, nullptr)),
+                 SIPTAG_CSEQ_STR("1 OPTIONS"), TAG_END()) < 0) {
+    msg_destroy(message);
+    return;
+  }
+  // It destroys `message`, also after an error.
+  nta_msg_tsend(agent_.get(), message, URL_STRING_MAKE(route.c_str()), TAG_END());
 }
 
 ServerTransaction SipStack::create_transaction(Message request, nta_leg_t* dialog) {

@@ -42,6 +42,8 @@ class SipStack {
 
   /// Leaves no state. `header` is a whole line without its end, or empty.
   void reply_statelessly(Message request, int status, const std::string& header = "");
+  /// Sends one OPTIONS, whose response is ignored.
+  void send_keepalive(const Address& destination, const std::string& request_uri);
   /// Only for the handler's request, during its call. `dialog` may be null.
   ServerTransaction create_transaction(Message request, nta_leg_t* dialog);
 

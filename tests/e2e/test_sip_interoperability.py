@@ -1,4 +1,4 @@
-"""Open bugs of the SIP gateway. Only `pytest.fail` counts as the expected failure."""
+"""NATs, restarted phones and proxies. Only `pytest.fail` counts as an expected failure."""
 
 import re
 import select
@@ -34,19 +34,20 @@ def start_trunk(network: Network) -> UserAgent:
     return trunk
 
 
-@mark_known_issue("nat-mapping-expires-before-registration")
 def test_registered_phone_keeps_its_nat_mapping(network: Network) -> None:
     Gateway(network, format_phone("ann"))
     phone = UserAgent(network, "ann")
     response = phone.register()
     assert response.status == 200
     lifetime = int(re.findall(r"expires=(\d+)", response.headers["Contact"])[0])
-    if lifetime >= NAT_MAPPING_LIFETIME and next(
-            receive_datagrams(phone.socket, NAT_MAPPING_LIFETIME), None) is None:
-        pytest.fail(f"the registration lasts {lifetime} s, and the gateway sends no keep-alive")
+    assert lifetime >= NAT_MAPPING_LIFETIME
+    keepalive = parse_message(next(receive_datagrams(phone.socket, NAT_MAPPING_LIFETIME)))
+    assert keepalive.start_line.startswith("OPTIONS sip:ann@")
+    assert {"Via", "From", "To", "Call-ID", "CSeq"} <= set(keepalive.headers)
+    phone.respond(keepalive, 200)
+    assert phone.register().status == 200
 
 
-@mark_known_issue("restarted-baresip-keeps-call-forever")
 def test_call_ends_if_a_restarted_phone_accepts_every_options(network: Network) -> None:
     Gateway(network, 'media_timeout = "1 s"\n' + format_phone("ann"))
     bob = start_callee(network, "bob")
@@ -78,7 +79,6 @@ def test_response_to_a_trunk_goes_to_the_port_in_via(network: Network) -> None:
         pytest.fail("the response went to the source port")
 
 
-@mark_known_issue("response-alters-lower-via")
 def test_response_repeats_a_lower_via_unchanged(network: Network) -> None:
     trunk = start_trunk(network)
     lower_via = "SIP/2.0/UDP [::1]:5060;branch=z9hG4bK2"
