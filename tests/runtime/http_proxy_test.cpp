@@ -136,20 +136,27 @@ TEST_F(HttpProxyTest, RefusedTunnelSendsNoDataAndIsRetriedLater) {
 }
 
 TEST_F(HttpProxyTest, RefusedCredentialsPauseEveryTunnel) {
+  destination.address.port = 443;
   start_tunnel();
   write_text("HTTP/1.1 407 Proxy Authentication Required\r\n\r\n");
   EXPECT_THAT(wait_for_failure(), HasSubstr("refuses the Basic credentials"));
-  EXPECT_FALSE(transport.get_proxy()->may_connect(read_boot_clock()));
-  EXPECT_TRUE(transport.get_proxy()->may_connect(read_boot_clock() + 10s));
+  for (const std::uint16_t port : {443, 8000}) {
+    EXPECT_FALSE(transport.get_proxy()->may_connect(read_boot_clock(), port));
+    EXPECT_TRUE(transport.get_proxy()->may_connect(read_boot_clock() + 10s, port));
+  }
 }
 
-// journal/bugs/port-refusal-with-407-pauses-all-tunnels.md
-TEST(HttpProxy, ExpectedFailureRefusalOfOnePortWithAcceptedCredentialsPausesNoOther) {
+TEST(HttpProxy, RefusalOfOnePortPausesNoAllowedPort) {
   HttpProxy proxy({INADDR_LOOPBACK, 3128}, "ann:secret");
   const TimePoint now{1min};
-  proxy.handle_response(now, {INADDR_LOOPBACK, 443}, 200);
+  proxy.handle_response(now, {INADDR_LOOPBACK, 8443}, 200);
   proxy.handle_response(now, {INADDR_LOOPBACK, 8000}, 407);
-  EXPECT_TRUE(proxy.may_connect(now));
+  EXPECT_TRUE(proxy.may_connect(now, 443));
+  EXPECT_TRUE(proxy.may_connect(now, 8443));
+  EXPECT_FALSE(proxy.may_connect(now, 8001));
+  proxy.handle_response(now, {INADDR_LOOPBACK, 443}, 407);
+  EXPECT_FALSE(proxy.may_connect(now, 443));
+  EXPECT_FALSE(proxy.may_connect(now, 8443));
 }
 
 TEST_F(HttpProxyTest, SilentOrClosedProxyIsReported) {
