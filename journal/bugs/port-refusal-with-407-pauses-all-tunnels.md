@@ -4,6 +4,8 @@
 
 **Cause.** `HttpProxy::handle_response` takes every 407 for wrong credentials, and sets one retry time for all destinations.
 
-**Fix.** Not fixed yet, and no fix has been tried.
+**Fix.** A 407 pauses all tunnels only if its port is 443, or one to which a tunnel has been opened. Otherwise it pauses only the other ports. Requiring an earlier success instead would still pause a peer whose first tunnel has a forbidden port.
 
-**Test.** `HttpProxy.ExpectedFailureRefusalOfOnePortWithAcceptedCredentialsPausesNoOther` is expected to fail.
+**Cost.** Wrong credentials can reach the proxy in two bursts every 10 s, not one.
+
+**Test.** `HttpProxy.RefusalOfOnePortPausesNoAllowedPort`. `RefusedCredentialsPauseEveryTunnel` now dials port 443.

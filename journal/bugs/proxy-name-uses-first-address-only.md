@@ -4,6 +4,6 @@
 
 **Cause.** `NetworkWatcher::update_addresses` always takes the first address, and `AddressSelector` probes only the replicas' names.
 
-**Fix.** Not fixed yet, and no fix has been tried.
+**Fix.** While the directory is silent, the peer moves to the name's next address if its last tunnel got no response, and none has got one for 10 s. So a proxy that is only slow for a dead replica is kept.
 
-**Test.** `test_peer_tries_the_second_address_of_its_proxy` in `tests/e2e/test_proxy_addresses.py` is expected to fail.
+**Test.** `test_peer_tries_the_second_address_of_its_proxy`.

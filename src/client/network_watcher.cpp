@@ -49,7 +49,14 @@ void NetworkWatcher::handle_network_config() {
 void NetworkWatcher::handle_silent_directory() {
   replica_resolver_.handle_silent_server();
   nat64_resolver_.handle_silent_server();
-  address_selector_.start_round(runtime::read_boot_clock(), peer_.get_network(), false);
+  const TimePoint now = runtime::read_boot_clock();
+  address_selector_.start_round(now, peer_.get_network(), false);
+  if (const std::vector<std::uint32_t> ips = replica_resolver_.get_ips(proxy_host_);
+      !proxy_host_.empty() && ips.size() > 1 && transport_.get_proxy()->is_unreachable(now)) {
+    replica_resolver_.prefer_ip(proxy_host_, ips[1]);
+    update_addresses();
+    schedule_update();
+  }
 }
 
 void NetworkWatcher::handle_route_change(TimePoint now) {

@@ -10,6 +10,8 @@ namespace {
 /// 240.0.0.0/4 is never routed.
 constexpr std::uint32_t first_placeholder_ip = 0xf000'0001;
 constexpr Duration authentication_retry_delay = 10s;
+/// A proxy that has responded within this time may only be slow to reach one destination.
+constexpr Duration response_lifetime = 10s;
 
 /// tinyproxy answers wrong credentials with 401.
 bool is_authentication_failure(int status) { return status == 407 || status == 401; }
@@ -52,14 +54,26 @@ std::string HttpProxy::format_request(const Address& destination) const {
                      authorization_);
 }
 
+bool HttpProxy::may_connect(TimePoint now, std::uint16_t port) const {
+  return address_.ip != 0 && now >= retry_time_ &&
+         (allowed_ports_.contains(port) || now >= other_port_retry_time_);
+}
+
+bool HttpProxy::is_unreachable(TimePoint now) const {
+  return is_last_tunnel_unanswered_ && now >= response_time_ + response_lifetime;
+}
+
 void HttpProxy::handle_response(TimePoint now, const Address& destination,
                                 std::optional<int> status) {
   const std::string proxy = "the proxy at " + to_string(address_);
+  is_last_tunnel_unanswered_ = !status;
+  response_time_ = status ? now : response_time_;
   if (!status) {
     failure_ = fmt::format("{} is unreachable, or gave no valid response to CONNECT {}", proxy,
                            format_target(destination));
   } else if (is_authentication_failure(*status)) {
-    retry_time_ = now + authentication_retry_delay;
+    (allowed_ports_.contains(destination.port) ? retry_time_ : other_port_retry_time_) =
+        now + authentication_retry_delay;
     failure_ = fmt::format(
         "{} {} (status {})", proxy,
         authorization_.empty() ? "requires credentials" : "refuses the Basic credentials", *status);
@@ -67,6 +81,7 @@ void HttpProxy::handle_response(TimePoint now, const Address& destination,
     failure_ = fmt::format("{} refused CONNECT {} with status {}", proxy,
                            format_target(destination), *status);
   } else {
+    allowed_ports_.insert(destination.port);
     failure_.clear();
   }
 }

@@ -3,7 +3,9 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
+#include <utility>
 
 #include "base/address.hpp"
 #include "base/bytes.hpp"
@@ -18,7 +20,11 @@ class HttpProxy {
   HttpProxy(const Address& address, std::string_view credentials);
 
   const Address& get_address() const { return address_; }
-  void set_ip(std::uint32_t ip) { address_.ip = ip; }
+  void set_ip(std::uint32_t ip) {
+    if (std::exchange(address_.ip, ip) != ip) {
+      is_last_tunnel_unanswered_ = false;
+    }
+  }
 
   /// Returns a reserved IP that stands for `host`. The proxy resolves that name, because a network
   /// that needs one often has no public DNS.
@@ -26,7 +32,10 @@ class HttpProxy {
 
   std::string format_request(const Address& destination) const;
   /// It is false for a while after a refusal of the credentials, which may count toward a lockout.
-  bool may_connect(TimePoint now) const { return address_.ip != 0 && now >= retry_time_; }
+  /// A proxy may refuse a forbidden port in the same way, which pauses no port that it allows.
+  bool may_connect(TimePoint now, std::uint16_t port) const;
+  /// Returns whether the last tunnel got no response, and no other has lately got one.
+  bool is_unreachable(TimePoint now) const;
 
   /// Takes the outcome of a tunnel: an HTTP status, or nothing if no valid response has arrived.
   void handle_response(TimePoint now, const Address& destination, std::optional<int> status);
@@ -39,7 +48,12 @@ class HttpProxy {
   Address address_;
   std::string authorization_;
   std::map<std::string, std::uint32_t> placeholder_ips_;
+  /// HTTPS, and each port to which a tunnel has been opened.
+  std::set<std::uint16_t> allowed_ports_{443};
   TimePoint retry_time_ = TimePoint::min();
+  TimePoint other_port_retry_time_ = TimePoint::min();
+  TimePoint response_time_ = TimePoint::min();
+  bool is_last_tunnel_unanswered_ = false;
   std::string failure_;
 };
 

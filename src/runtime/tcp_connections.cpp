@@ -224,7 +224,7 @@ Descriptor TcpConnections::connect_socket(const Address& remote) const {
 TcpConnections::Connection* TcpConnections::dial_tunnel(const Address& remote) {
   HttpProxy& proxy = *transport_.proxy_;
   const TimePoint now = read_boot_clock();
-  if (!proxy.may_connect(now)) {
+  if (!proxy.may_connect(now, remote.port)) {
     errno = ENETUNREACH;
     return nullptr;
   }

@@ -11,7 +11,6 @@ from pathlib import Path
 import pytest
 
 from driver import Message, Peer, run_successfully
-from known_issues import mark_known_issue
 from namespaces import run_in_namespaces
 
 PROXY_IPS = ("127.0.0.41", "127.0.0.42")
@@ -40,7 +39,6 @@ def sign_in_through_second_address(directory: Path) -> Message:
     return {"has_connected": has_connected, "message": reply["message"], "first_ip": first_ip}
 
 
-@mark_known_issue("proxy-name-uses-first-address-only")
 def test_peer_tries_the_second_address_of_its_proxy(tmp_path: Path) -> None:
     result = json.loads(run_in_namespaces(sys.executable, __file__, tmp_path))
     if not result["has_connected"]:
