@@ -1,7 +1,5 @@
 #include "supernode/index/group_sessions.hpp"
 
-#include "base/backoff.hpp"
-
 namespace cedarline::presence {
 namespace {
 
@@ -16,10 +14,6 @@ constexpr Duration local_delay_duration_max = 10s;
 
 /// Of searches for a member with less delay. In a cold start there is none, in any group.
 constexpr Rate move_rate{.units_per_second = 8, .burst_units = 32};
-
-/// Between such searches of one session. A delay of the whole pool would otherwise keep every
-/// poller probing every group, each time with new handshakes.
-constexpr Backoff move_backoff{service_delay_max, 4 * service_delay_max};
 
 /// Changing members evens out their load, and bounds how long one can withhold records.
 Duration draw_session_lifetime(Random& random) {
@@ -227,8 +221,7 @@ void GroupSessions::handle_probe(TimePoint now, Session& session,
     queue_session(session);
   } else {
     session.search_time = now + draw_session_lifetime(context_.random);
-    session.move_time_min = now + move_backoff.get_limit(session.failed_move_count);
-    session.failed_move_count += session.failed_move_count < UINT8_MAX ? 1 : 0;
+    session.move_time_min = now + service_delay_max;
     schedule_session(session);
   }
 }
@@ -432,11 +425,8 @@ void GroupSessions::handle_check(TimePoint now, const Address& sender, const pb:
   session.failure_count = 0;
   session.lookup_member = session.member;
   session.member_delay_ms = check.delay_ms();
-  if (check.delay_ms() * 1ms <= service_delay_max) {
-    session.failed_move_count = 0;
-    session.move_time_min = std::min(session.move_time_min, now + service_delay_max);
-  } else if (now >= session.move_time_min && !session.search &&
-             move_limiter_.try_consume(now, move_rate)) {
+  if (check.delay_ms() * 1ms > service_delay_max && now >= session.move_time_min &&
+      !session.search && move_limiter_.try_consume(now, move_rate)) {
     session.record_failure();
     session.search_time = now;
   }

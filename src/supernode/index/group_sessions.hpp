@@ -83,8 +83,6 @@ class GroupSessions {
     std::uint32_t member_delay_ms = 0;
     /// The failures and fruitless searches since the member's last Check; at most 2.
     std::uint8_t failure_count = 0;
-    /// The searches that have found no better member, since this one last reported a short delay.
-    std::uint8_t failed_move_count = 0;
     bool is_queued = false;
 
     void record_failure() { failure_count = std::min(failure_count + 1, 2); }
