@@ -25,15 +25,19 @@ constexpr std::size_t former_source_ips_max = 16;
 /// Covers preemption between a system call and the reads of the two clocks.
 constexpr Duration timestamp_tolerance = 100ms;
 
-/// The memory that one msghdr points to.
+/// The memory that one msghdr points to, except for the payload.
 struct MessageBuffers {
   sockaddr_in address;
   iovec segment;
   alignas(cmsghdr) ByteArray<CMSG_SPACE(sizeof(in_pktinfo)) + CMSG_SPACE(sizeof(timespec))> control;
-  ByteArray<datagram_size_max> payload;
 
-  msghdr make_header(std::size_t payload_size, std::size_t control_size) {
-    segment = {payload.data(), payload_size};
+  ByteView get_payload(std::size_t size) const {
+    return {static_cast<const std::uint8_t*>(segment.iov_base), size};
+  }
+
+  msghdr make_header(ByteView payload, std::size_t control_size) {
+    // The kernel writes only to the payload of prepare_receive.
+    segment = {const_cast<std::uint8_t*>(payload.data()), payload.size()};
     return {.msg_name = &address,
             .msg_namelen = sizeof(address),
             .msg_iov = &segment,
@@ -42,14 +46,15 @@ struct MessageBuffers {
             .msg_controllen = control_size};
   }
 
-  msghdr prepare_receive() { return make_header(payload.size(), control.size()); }
+  msghdr prepare_receive(std::span<std::uint8_t> payload) {
+    return make_header(payload, control.size());
+  }
 
   /// With a `source_ip` of 0 the kernel chooses.
   msghdr prepare_send(const Address& destination, std::uint32_t source_ip, ByteView datagram) {
     address = to_socket_address(destination);
-    std::ranges::copy(datagram, payload.begin());
     if (source_ip == 0) {
-      return make_header(datagram.size(), 0);
+      return make_header(datagram, 0);
     }
     const in_pktinfo information{.ipi_spec_dst = {htonl(source_ip)}};
     const cmsghdr header{.cmsg_len = CMSG_LEN(sizeof(information)),
@@ -57,7 +62,7 @@ struct MessageBuffers {
                          .cmsg_type = IP_PKTINFO};
     std::memcpy(control.data(), &header, sizeof(header));
     std::memcpy(control.data() + CMSG_LEN(0), &information, sizeof(information));
-    return make_header(datagram.size(), header.cmsg_len);
+    return make_header(datagram, header.cmsg_len);
   }
 };
 
@@ -77,12 +82,12 @@ std::optional<Value> find_control_message(msghdr& header, int level, int type) {
 /// The kernel stamps datagrams with the wall clock. A step of that clock distorts the delay of the
 /// datagrams that are queued at that instant, so it may guide load shedding but nothing else. A
 /// delay above `backlog_age`, the time since the socket was last empty, is such a step and gives 0.
-Duration measure_queue_delay(msghdr& header, Duration backlog_age) {
+Duration measure_queue_delay(msghdr& header, Duration wall_time, Duration backlog_age) {
   const auto stamp = find_control_message<timespec>(header, SOL_SOCKET, SCM_TIMESTAMPNS);
   if (!stamp) {
     return {};
   }
-  const Duration delay = std::chrono::system_clock::now().time_since_epoch() - to_duration(*stamp);
+  const Duration delay = wall_time - to_duration(*stamp);
   return delay < 0s || delay > backlog_age + timestamp_tolerance ? Duration{} : delay;
 }
 
@@ -145,16 +150,33 @@ Descriptor bind_udp_socket(const TransportOptions& options) {
 
 }  // namespace
 
+// Other processes evict a batch from the cache between its uses. So the small fields are adjacent,
+// and so are the payloads that are sent.
 struct UdpSocket::Batch {
-  Batch() {
-    for (unsigned index = 0; index < batch_size_max; ++index) {
-      headers[index].msg_hdr = buffers[index].prepare_receive();
+  Batch() { prepare_receive(batch_size_max); }
+
+  void prepare_receive(unsigned count) {
+    for (unsigned index = 0; index < count; ++index) {
+      headers[index].msg_hdr = buffers[index].prepare_receive(
+          std::span(payloads).subspan(index * datagram_size_max, datagram_size_max));
     }
+  }
+
+  void add_datagram(const Address& destination, std::uint32_t source_ip, ByteView datagram) {
+    const std::size_t offset = size == 0 ? 0 : payload_size;
+    const auto payload = std::span(payloads).subspan(offset, datagram.size());
+    std::ranges::copy(datagram, payload.begin());
+    payload_size = offset + datagram.size();
+    headers[size].msg_hdr = buffers[size].prepare_send(destination, source_ip, payload);
+    ++size;
   }
 
   std::array<mmsghdr, batch_size_max> headers{};
   std::array<MessageBuffers, batch_size_max> buffers{};
   unsigned size = 0;
+  /// Of the datagrams to send.
+  std::size_t payload_size = 0;
+  ByteArray<batch_size_max * datagram_size_max> payloads{};
 };
 
 UdpSocket::UdpSocket(SocketTransport& transport, std::uint32_t index)
@@ -196,10 +218,9 @@ std::uint32_t UdpSocket::count_new_drops() {
 void UdpSocket::receive_batch(unsigned count_max, std::uint32_t drop_count) {
   thread_local const auto batch = std::make_unique<Batch>();
   // The kernel has overwritten the lengths in the headers that the previous call filled.
-  for (unsigned index = 0; index < batch->size; ++index) {
-    batch->headers[index].msg_hdr = batch->buffers[index].prepare_receive();
-  }
+  batch->prepare_receive(batch->size);
   batch->size = std::max(recvmmsg(socket_.get(), batch->headers.data(), count_max, 0, nullptr), 0);
+  const Duration wall_time = std::chrono::system_clock::now().time_since_epoch();
   const TimePoint receive_time = read_boot_clock();
   schedule_receive(receive_time, batch->size);
   is_flush_pending_ = true;
@@ -214,11 +235,12 @@ void UdpSocket::receive_batch(unsigned count_max, std::uint32_t drop_count) {
     if (const auto information = find_control_message<in_pktinfo>(header, IPPROTO_IP, IP_PKTINFO)) {
       transport_.udp_socket_->remember_local_ip(source, ntohl(information->ipi_spec_dst.s_addr));
     }
+    const Duration delay = measure_queue_delay(header, wall_time, receive_time - last_empty_time_);
     // Read per datagram: the process may be frozen inside a batch, and permits expire meanwhile.
     const TimePoint now = read_boot_clock();
     transport_.deliver_datagram(now, {{source, Protocol::udp},
-                                      {buffers.payload.data(), size},
-                                      now - measure_queue_delay(header, now - last_empty_time_),
+                                      buffers.get_payload(size),
+                                      delay > 0s ? receive_time - delay : now,
                                       std::exchange(drop_count, 0)});
   }
   was_batch_full_ = batch->size == count_max;
@@ -253,10 +275,8 @@ void UdpSocket::send_datagram(const Address& destination, ByteView datagram) {
     }
     return;
   }
-  Batch& batch = *send_batch_;
-  batch.headers[batch.size].msg_hdr =
-      batch.buffers[batch.size].prepare_send(destination, source_ip, datagram);
-  if (++batch.size == batch_size_max) {
+  send_batch_->add_datagram(destination, source_ip, datagram);
+  if (send_batch_->size == batch_size_max) {
     flush_sends();
   } else if (!std::exchange(is_flush_pending_, true)) {
     transport_.loop_.post([this, liveness = std::weak_ptr(send_batch_)] {
@@ -280,8 +300,7 @@ void UdpSocket::flush_sends() {
     if (!send_or_fragment(socket_, try_send)) {
       // The error belongs to the first datagram alone.
       const MessageBuffers& buffers = send_batch_->buffers[index++];
-      handle_failed_send(to_address(buffers.address),
-                         ByteView(buffers.payload).first(buffers.segment.iov_len));
+      handle_failed_send(to_address(buffers.address), buffers.get_payload(buffers.segment.iov_len));
     }
   }
 }

@@ -267,10 +267,13 @@ void Relay::reserve_provisionally(TimePoint now, const link::Message& message,
                                   const crypto::ShortKey& secret) {
   // Any caller causes this reservation, even a blocked one, so it replaces only its own kind.
   const Reservation* replaced = find_reservation_to_replace(message.session->user);
+  const call::Token token = call::derive_token(secret, Side::owner);
   if ((replaced == nullptr || replaced->provisional_expiry) &&
-      can_admit(call::Reservation::FIRST_PATH) &&
-      find_reservation(call::derive_token(secret, Side::owner)) == nullptr) {
-    add_reservation(now, message, call::derive_token(secret, Side::owner), true).secret = secret;
+      can_admit(call::Reservation::FIRST_PATH) && find_reservation(token) == nullptr) {
+    if (replaced != nullptr) {
+      erase_reservation(replaced->token);
+    }
+    add_reservation(now, message, token, true).secret = secret;
     context_.observer.handle_trace(overlay::Activity::reservation_granted);
   }
 }
@@ -312,12 +315,15 @@ const Relay::Reservation* Relay::find_reservation_to_replace(UserId owner) {
   if (entry == tokens_by_owner_.end() || entry->second.size() < reservations_per_user_max) {
     return nullptr;
   }
-  return find_reservation(std::ranges::min(entry->second, {}, [this](call::Token token) {
-    const Reservation& reservation = *find_reservation(token);
-    return std::tuple(reservation.active_expiry.has_value(), !reservation.provisional_expiry,
-                      reservation.ends[to_underlying(Side::guest)].endpoint.has_value(),
-                      reservation.expiry);
-  }));
+  // The lookups precede every comparison, so that their cache misses overlap.
+  std::array<const Reservation*, reservations_per_user_max> reservations{};
+  std::ranges::transform(std::span(entry->second).first<reservations_per_user_max>(),
+                         reservations.begin(), std::bind_front(&Relay::find_reservation, this));
+  return std::ranges::min(reservations, {}, [](const Reservation* reservation) {
+    return std::tuple(reservation->active_expiry.has_value(), !reservation->provisional_expiry,
+                      reservation->ends[to_underlying(Side::guest)].endpoint.has_value(),
+                      reservation->expiry);
+  });
 }
 
 Relay::Reservation& Relay::add_reservation(TimePoint now, const link::Message& request,
