@@ -35,6 +35,22 @@ void identify_restored_session(const Authority& authority, PendingSessionRequest
           .value_or(SessionPublicKeys()));
 }
 
+/// The rows of both ends of a call have left the cache while its permit waited for the log.
+void prefetch_permit_rows(const ReplicatedState& state,
+                          std::span<const PendingSessionRequest> requests) {
+  std::vector<UserId> users;
+  for (const PendingSessionRequest& pending : requests) {
+    if (pending.request.has_get_permit()) {
+      users.insert(users.end(),
+                   {pending.session.user, UserId{pending.request.get_permit().caller()}});
+    }
+  }
+  if (!users.empty()) {
+    const auto lock = state.lock_for_reading();
+    state.get_sessions().prefetch_rows(users);
+  }
+}
+
 }  // namespace
 
 FrontEnd::FrontEnd(DirectoryCore& core, std::uint32_t index, const Policy& policy,
@@ -354,6 +370,7 @@ void FrontEnd::serve_arrival_queue(TimePoint now) {
 }
 
 void FrontEnd::answer_requests(TimePoint now, PendingRequests requests) {
+  prefetch_permit_rows(core_.state, requests.session_requests);
   // Permits are among the session requests, and outrank sign-ins.
   for (const PendingSessionRequest& pending : requests.session_requests) {
     session_service_.answer_request(now, pending);

@@ -49,11 +49,14 @@ bool try_replace_verifier(Account& account, const proto::VerifierChange& change)
   return true;
 }
 
-std::vector<UserId> list_sign_in_users(const ParsedEntry& entry) {
+/// Returns the users of the sign-ins, and both ends of each call.
+std::vector<UserId> list_prefetched_users(const ParsedEntry& entry) {
   std::vector<UserId> users;
   for (const LogCommand& command : entry.commands | std::views::join) {
     if (const auto* sign_in = std::get_if<SignInCommand>(&command)) {
       users.push_back(sign_in->user);
+    } else if (const auto& message = std::get<proto::Command>(command); message.call_party() != 0) {
+      users.insert(users.end(), {UserId{message.user()}, UserId{message.call_party()}});
     }
   }
   return users;
@@ -114,7 +117,7 @@ std::vector<BatchHeader> ReplicatedState::apply_entry(TimePoint now, Revision re
   ParsedEntry parsed = parse_entry(entry);
   ignored_command_count_ += parsed.malformed_count;
   // This is the only thread that writes, so it may read without the lock.
-  sessions_.prefetch_rows(list_sign_in_users(parsed));
+  sessions_.prefetch_rows(list_prefetched_users(parsed));
   const auto lock = lock_for_writing();
   // Requests are answered by entry, so an entry's commands all apply or none does.
   const bool was_suspended = suspension_.is_suspended;
