@@ -9,6 +9,9 @@
  * request with it. The caller accepts an answer that arrives within a lifetime of that date.
  * The callee repeats its answer with the date of each permit that arrives later.
  *
+ * A replica may reply to a request from a state that lacks the newer login. That answer check is no
+ * permit: it has no date, and confirms an answer only together with the caller's acceptance.
+ *
  * Requests are numbered. Every message is delayed for any time, or lost.
  *
  * Each of these variants must fail:
@@ -16,6 +19,8 @@
  *   ANY_LATER_REPLY   a permit that arrives after the command suffices
  *   DATE_AT_REPLY     a permit is dated when it arrives
  *   UNCHECKED_DATE    the caller accepts every answer
+ *   CHECK_ONLY        an answer check suffices
+ *   DATED_CHECK       an answer check dates the answer, as a permit does
  *   PAUSED_CALLER     the caller's clock stops too. This is a limit, not a rule
  */
 
@@ -29,12 +34,15 @@ byte true_time, caller_time, sent_timestamp, caller_time_min;
 bool is_granted[REQUESTS_MAX + 1];
 byte request_date[REQUESTS_MAX + 1];
 byte request_count, granted_number, first_fresh_number, grant_time, permit_date, answer_date;
+bool has_answer_check;
 bool is_replaced, is_acknowledged, has_command, is_command_stale, has_later_reply, is_accepted;
 
 #if defined(CLOCK_ONLY)
 #define HAS_FRESH_PERMIT true
 #elif defined(ANY_LATER_REPLY)
 #define HAS_FRESH_PERMIT has_later_reply
+#elif defined(CHECK_ONLY)
+#define HAS_FRESH_PERMIT has_answer_check
 #else
 #define HAS_FRESH_PERMIT (granted_number >= first_fresh_number)
 #endif
@@ -73,6 +81,17 @@ end_refused:
     granted_number = MAX(_pid, granted_number);
     permit_date = MAX(PERMIT_DATE, permit_date);
     has_later_reply = has_command
+  }
+}
+
+active proctype run_answer_check() {
+end_unsent:
+  d_step {
+    has_command ->
+    has_answer_check = true;
+#ifdef DATED_CHECK
+    permit_date = caller_time_min
+#endif
   }
 }
 

@@ -56,7 +56,8 @@ WEAKENED_RULES = [
     ("enrollment", "is_refused", ["SINGLE_WRITE", "LATE_CANCELLATION"]),
     ("enrollment", "is_acknowledged", ["UNAWAITED_FIRST", "UNAWAITED_SECOND"]),
     ("answers", "is_command_stale", ["CLOCK_ONLY", "ANY_LATER_REPLY", "DATE_AT_REPLY",
-                                     "UNCHECKED_DATE", "PAUSED_CALLER"]),
+                                     "UNCHECKED_DATE", "CHECK_ONLY", "DATED_CHECK",
+                                     "PAUSED_CALLER"]),
 ]
 
 
