@@ -191,6 +191,8 @@ struct RingPermit {
   Duration log_time{};
   /// The caller's, if it was asked for.
   std::string display_name;
+  /// It is no permit, and has no other field: see DirectoryService::request_answer_check.
+  bool is_answer_check = false;
 };
 
 /// The directory, as the signed-in session sees it. Requests are retransmitted and fail over
@@ -234,6 +236,12 @@ class DirectoryService {
   /// The same, but asks every replica at once, because a user waits for it.
   virtual void request_urgent_permit(TimePoint now, const link::SessionId& caller,
                                      Callback<RingPermit> callback) {
+    request_permit(now, caller, std::move(callback));
+  }
+  /// As request_permit, but the result may be an answer check: a replica has found both sessions
+  /// current without the log, in a state that may be outdated.
+  virtual void request_answer_check(TimePoint now, const link::SessionId& caller,
+                                    Callback<RingPermit> callback) {
     request_permit(now, caller, std::move(callback));
   }
   /// Returns when a replica last said that a request's command is in its slow log.

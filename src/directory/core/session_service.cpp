@@ -86,7 +86,8 @@ void SessionService::handle_request(TimePoint now, PendingSessionRequest pending
     }
     return;
   }
-  if (try_share_proposal(now, pending)) {
+  if (try_share_proposal(now, pending) ||
+      (pending.request.has_get_permit() && answer_checker_.try_answer_request(now, pending))) {
     return;
   }
   if (is_write(pending.request) && !try_admit_write(now, pending)) {

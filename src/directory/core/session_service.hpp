@@ -1,5 +1,6 @@
 #pragma once
 
+#include "directory/core/answer_checker.hpp"
 #include "directory/core/proposal_table.hpp"
 #include "directory/core/rate_limits.hpp"
 #include "directory/core/role_reports.hpp"
@@ -73,6 +74,7 @@ class SessionService {
 
   ServiceContext context_;
   RoleReportService role_reports_{context_};
+  AnswerChecker answer_checker_{context_};
   ProposalTable proposals_;
   SessionLimiters& limiters_;
   TelemetryCollector& telemetry_;

@@ -87,6 +87,11 @@ class CallConnection {
   /// At the callee: returns whether the first relay has room, and has carried the invite.
   bool is_first_relay_reachable() const { return is_first_relay_reachable_; }
   const RttEstimator& get_typical_rtt() const { return paths_.get_typical_rtt(); }
+  /// Returns the round trip of the path in use, or else the typical one.
+  Duration get_media_rtt() {
+    const Path* path = state_.find_send_path(paths_);
+    return (path != nullptr ? paths_.get_rtt(*path) : paths_.get_typical_rtt()).get_rtt();
+  }
   CallQuality get_quality() const { return audio_.get_quality(); }
   std::size_t get_frame_size_max() const { return audio_.get_frame_size_max(); }
   bool has_media_path() const { return receive_time_ != never; }

@@ -130,14 +130,16 @@ void IncomingCall::answer_call(TimePoint now, CommandId id) {
   answer_time_ = now;
   connection->announce_answer(permits_.get_answer_deadline());
   permits_.require_fresh_permit(now, !connection->expects_acceptance(now));
+  permits_.accept_answer_check(connection->get_media_rtt());
   context.peer.observer.handle_trace(overlay::CallAnswered{get_id()});
 }
 
 bool IncomingCall::is_answer_confirmed(Schedule& schedule) const {
   return permits_.has_fresh_permit() ||
          (connection->get_remote_phase() == call::EndState::ANSWERED &&
-          schedule.is_due(
-              std::min(answer_time_ + fresh_permit_timeout, permits_.get_ring_start_limit())));
+          (permits_.has_answer_check() ||
+           schedule.is_due(
+               std::min(answer_time_ + fresh_permit_timeout, permits_.get_ring_start_limit()))));
 }
 
 void IncomingCall::fail_open_answer() {

@@ -14,6 +14,8 @@ constexpr Duration witness_margin_min = 1s;
 /// Beyond a round trip, what a permit of either source normally takes at most.
 constexpr Duration permit_delay_max = 300ms;
 constexpr Duration witness_retry_delay = 500ms;
+/// This long after an answer check, the caller's acceptance is overdue, and a permit is requested.
+constexpr Duration acceptance_timeout = hedge_interval_min;
 
 }  // namespace
 
@@ -39,6 +41,9 @@ TimePoint PermitRenewer::get_ring_start_limit() const {
 // A renewal normally ends before the witnesses would be asked. While they carry the ring, a request
 // only gives the directory the chance to refuse.
 Duration PermitRenewer::get_directory_interval(TimePoint now) const {
+  if (has_answer_check() && checked_number_ == directory_.last_request.number) {
+    return demand_time_ - directory_.last_request.time;
+  }
   if (get_expiry(directory_) <= now && now + permit_lifetime < get_expiry(witnesses_)) {
     return witness_margin_min;
   }
@@ -101,6 +106,8 @@ void PermitRenewer::ask_directory(Schedule& schedule, Duration dial_age) {
     context_.directory.request_first_permit(now, caller_, std::move(callback));
   } else if (is_fresh && is_urgent_) {
     context_.directory.request_urgent_permit(now, caller_, std::move(callback));
+  } else if (is_fresh && accepts_answer_check_) {
+    context_.directory.request_answer_check(now, caller_, std::move(callback));
   } else {
     context_.directory.request_permit(now, caller_, std::move(callback));
   }
@@ -140,7 +147,12 @@ bool PermitRenewer::add_permit(const Request& request, TimePoint expiry, Source&
 
 void PermitRenewer::handle_directory_result(const Request& request, TimePoint now,
                                             const Result<overlay::RingPermit>& permit) {
-  if (permit) {
+  if (permit && permit->is_answer_check) {
+    checked_number_ = std::max(checked_number_, request.number);
+    if (request.number == directory_.last_request.number) {
+      demand_time_ = now + acceptance_timeout;
+    }
+  } else if (permit) {
     if (!permit->display_name.empty() || !has_permit()) {
       display_name_ = permit->display_name;
     }

@@ -24,10 +24,18 @@ class PermitRenewer {
   /// asked.
   void require_fresh_permit(TimePoint now, bool is_urgent) {
     is_urgent_ = is_urgent;
+    accepts_answer_check_ = false;
     first_fresh_number_ = request_count_ + 1;
     demand_time_ = now;
   }
   bool has_fresh_permit() const { return granted_number_ >= first_fresh_number_; }
+  /// After require_fresh_permit, lets the directory reply with an answer check, unless the caller's
+  /// acceptance, which takes `media_rtt`, would arrive later than a permit.
+  void accept_answer_check(Duration media_rtt) {
+    accepts_answer_check_ = rtt_.has_sample() && media_rtt <= rtt_.get_rtt();
+  }
+  /// It confirms an answer only together with the caller's acceptance.
+  bool has_answer_check() const { return checked_number_ >= first_fresh_number_; }
 
   bool has_requested() const { return request_count_ > 0; }
   bool has_permit() const { return granted_number_ > 0; }
@@ -92,14 +100,16 @@ class PermitRenewer {
   Source witnesses_;
   /// From a request to the directory's permit, which includes the commit.
   RttEstimator rtt_;
-  /// Of the first request, or of require_fresh_permit.
+  /// Of the first request, or of require_fresh_permit. An answer check postpones it.
   TimePoint demand_time_ = never;
   /// no_deadline while a request is open, or the witnesses have found the block list outdated.
   TimePoint witness_retry_time_ = never;
   std::uint32_t request_count_ = 0;
   std::uint32_t granted_number_ = 0;
   std::uint32_t first_fresh_number_ = 1;
+  std::uint32_t checked_number_ = 0;
   bool is_urgent_ = false;
+  bool accepts_answer_check_ = false;
   Duration log_time_{};
   Duration answer_deadline_{};
   std::optional<EndCause> refusal_;

@@ -160,6 +160,11 @@ class Session final : public overlay::Component,
                              overlay::Callback<overlay::RingPermit> callback) override {
     send_permit_request(now, caller, std::move(callback), answer_schedule);
   }
+  void request_answer_check(TimePoint now, const link::SessionId& caller,
+                            overlay::Callback<overlay::RingPermit> callback) override {
+    send_permit_request(now, caller, std::move(callback), {}, /*needs_display_name=*/false,
+                        /*accepts_answer_check=*/true);
+  }
   TimePoint get_proposal_notice_time() const override { return client_.get_proposal_notice_time(); }
   void store_presence(TimePoint now, Presence presence,
                       directory::InvisibilityVersion version) override;
@@ -295,7 +300,8 @@ class Session final : public overlay::Component,
                           DirectoryResponseCallback callback, const RequestPaths& paths);
   void send_permit_request(TimePoint now, const link::SessionId& caller,
                            overlay::Callback<overlay::RingPermit> callback,
-                           TransmissionSchedule schedule, bool needs_display_name = false);
+                           TransmissionSchedule schedule, bool needs_display_name = false,
+                           bool accepts_answer_check = false);
   Result<directory::proto::Response> interpret_answer(TimePoint now,
                                                       const link::SessionId& session_id,
                                                       bool was_restored, RequestKind kind,

@@ -245,8 +245,10 @@ Result<proto::Response> Session::interpret_answer(TimePoint now, const link::Ses
 
 void Session::send_permit_request(TimePoint now, const link::SessionId& caller,
                                   overlay::Callback<overlay::RingPermit> callback,
-                                  TransmissionSchedule schedule, bool needs_display_name) {
+                                  TransmissionSchedule schedule, bool needs_display_name,
+                                  bool accepts_answer_check) {
   proto::SessionRequest request;
+  request.mutable_get_permit()->set_accepts_answer_check(accepts_answer_check);
   request.mutable_get_permit()->set_needs_display_name(needs_display_name);
   request.mutable_get_permit()->set_caller(to_underlying(caller.user));
   request.mutable_get_permit()->set_caller_epoch(to_underlying(caller.epoch));
@@ -255,6 +257,9 @@ void Session::send_permit_request(TimePoint now, const link::SessionId& caller,
                            const proto::Response& response) -> Result<overlay::RingPermit> {
     if (response.verdict() == proto::GRANTED) {
       return overlay::RingPermit{expiry, Duration(response.log_time_ns()), response.display_name()};
+    }
+    if (response.verdict() == proto::ANSWER_CHECKED) {
+      return overlay::RingPermit{.is_answer_check = true};
     }
     if (response.verdict() == proto::CALLER_BLOCKED) {
       return make_directory_error(ErrorCode::blocked);
