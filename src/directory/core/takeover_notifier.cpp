@@ -42,6 +42,14 @@ double compute_repetition_rate(std::uint32_t supernode_count) {
       small_pool_rate_per_supernode * std::clamp(supernode_count, 1U, small_pool_size_max));
 }
 
+/// Returns the rate of the logins without a recent call whose notices every replica sends alone.
+/// Above it, batches take fewer datagrams.
+Rate compute_unshared_login_rate(std::uint32_t supernode_count) {
+  constexpr double rate_min = 64;
+  const double rate = std::max(rate_min, supernode_count / (attachments_max + 1.0));
+  return {.units_per_second = rate, .burst_units = rate};
+}
+
 std::optional<Address> select_address(const AddressSample& sample, Random& random) {
   return sample.empty() ? std::nullopt : std::optional(sample[random.draw_below(sample.size())]);
 }
@@ -80,13 +88,33 @@ bool TakeoverNotifier::handle_entry(TimePoint now, std::span<const BatchHeader> 
   for (const Takeover& takeover : takeovers) {
     if (is_replay && !takeover.sender_index) {
       add_old_takeover(now, takeover);
-      continue;
+    } else if (takeover.sender_index || takeover.has_parties ||
+               login_limiter_.try_consume(
+                   now, compute_unshared_login_rate(state_.get_pool().get_supernode_count()))) {
+      add_takeover(now, takeover);
+    } else {
+      add_shared_login(now, takeover,
+                       headers[to_underlying(takeover.recipient) % headers.size()].replica_index);
     }
-    add_takeover(now, takeover);
   }
   const TimePoint previous_timeout = timeout_;
   publish_timeout();
   return timeout_.load() < previous_timeout;
+}
+
+// Every replica still sends every notice, but only one sends the lookup at once, unless it falls
+// silent. Otherwise a wave of logins would cost each replica more than granting all of them.
+void TakeoverNotifier::add_shared_login(TimePoint now, Takeover takeover,
+                                        std::uint8_t sender_index) {
+  for (const Address& supernode : decode_hint(std::exchange(takeover.hint, {}))) {
+    add_to_batch(now + batch_delay, supernode, takeover.session, false);
+  }
+  if (sender_index == replica_index_) {
+    add_takeover(now, takeover);
+  } else {
+    other_senders_[sender_index].takeovers.emplace_back(now, takeover);
+    add_old_takeover(now, takeover);
+  }
 }
 
 // Nearly all have been delivered, and the newest are the likeliest exceptions. Only the thread that
@@ -165,7 +193,11 @@ void TakeoverNotifier::replace_silent_senders(TimePoint now) {
   for (auto& [index, sender] : other_senders_) {
     if (sender.last_batch_time + sender_timeout <= now) {
       for (const auto& [time, takeover] : sender.takeovers) {
-        add_to_batches(now, takeover);
+        if (takeover.sender_index) {
+          add_to_batches(now, takeover);
+        } else {
+          add_takeover(now, takeover);
+        }
       }
       sender.takeovers.clear();
     }

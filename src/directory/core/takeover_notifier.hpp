@@ -84,6 +84,8 @@ class TakeoverNotifier {
   void prepare_transmission(TimePoint now, Delivery& delivery);
   Bytes sign_notice(const TakeoverNotice& notice) const;
   void add_takeover(TimePoint now, const Takeover& takeover);
+  /// For a login without a recent call, in a wave of them.
+  void add_shared_login(TimePoint now, Takeover takeover, std::uint8_t sender_index);
   void add_old_takeover(TimePoint now, const Takeover& takeover);
   void add_to_batches(TimePoint send_time, const Takeover& takeover);
   void add_to_batch(TimePoint send_time, const Address& supernode, const NewSession& session,
@@ -103,6 +105,7 @@ class TakeoverNotifier {
 
   mutable std::mutex mutex_;
   RateLimiter partner_limiter_;
+  RateLimiter login_limiter_;
   std::uint64_t delivery_count_ = 0;
   /// The keys of the first, and the values of the other two, are nonces.
   absl::flat_hash_map<std::uint64_t, Delivery> deliveries_;
@@ -112,7 +115,7 @@ class TakeoverNotifier {
   absl::btree_set<Offer> offers_;
   absl::btree_map<std::uint8_t, OtherSender> other_senders_;
   absl::btree_map<NewSession, std::size_t> unacknowledged_lookup_counts_;
-  /// From the store or from a replay of the log, oldest first.
+  /// From the store, from a replay of the log or from a wave of logins, oldest first.
   std::deque<Takeover> old_takeovers_;
   TimePoint old_takeover_time_ = TimePoint::min();
   Duration old_takeover_interval_{};

@@ -434,6 +434,72 @@ TEST_F(TakeoverNoticeTest, RestartedReplicasSendEachSupernodeOfALargerPoolFewerO
   EXPECT_LT(notice_count / supernode_count, 40);
 }
 
+/// After a power cut, many devices sign in by password at once, and replace their dead sessions.
+class LoginWaveTest : public TakeoverNoticeTest {
+ protected:
+  /// Returns when every device of the wave has its grant.
+  void run_wave(int login_count) {
+    for (int index = 0; index < login_count; ++index) {
+      const std::string name = "victim" + std::to_string(index);
+      cluster.import_account({.name = name}, password);
+      add_signed_in_device(name).host.node = nullptr;
+    }
+    network.run_for(5s);
+    network.filter = [this](const Packet& packet) {
+      const auto notice = parse_notice(packet);
+      notice_count += notice ? 1 : 0;
+      return !notice ||
+             (packet.source != silent_replica && (notice->lookup_mask != 0 || !drops_hint_notices));
+    };
+    std::vector<SessionDevice*> wave;
+    for (int index = 0; index < login_count; ++index) {
+      wave.push_back(&add_device());
+      wave.back()->start_command(make_sign_in("victim" + std::to_string(index)));
+    }
+    for (SessionDevice* device : wave) {
+      CEDARLINE_CHECK(device->wait_until_signed_in(reply_deadline));
+    }
+  }
+
+  /// Signs in as Ann on a new device, in one log entry with enough others to share its notices.
+  void take_over_in_wave() {
+    run_wave(64);
+    for (int index = 0; index < 32; ++index) {
+      add_device().start_command(make_sign_in("victim" + std::to_string(index)));
+    }
+    add_signed_in_device("ann");
+  }
+
+  int notice_count = 0;
+  bool drops_hint_notices = false;
+  Address silent_replica;
+};
+
+TEST_F(LoginWaveTest, ReplicasShareTheNotices) {
+  constexpr int login_count = 400;
+  run_wave(login_count);
+  network.run_for(1s);
+  EXPECT_LT(notice_count, 5 * login_count);
+}
+
+TEST_F(LoginWaveTest, LookupReachesTheReplacedDevice) {
+  drops_hint_notices = true;
+  take_over_in_wave();
+  EXPECT_TRUE(wait_for_event(*old_device, EventKind::superseded));
+}
+
+struct LoginWaveFailureTest : LoginWaveTest, testing::WithParamInterface<std::uint32_t> {};
+
+TEST_P(LoginWaveFailureTest, ReplacedDeviceLearnsAlthoughOneReplicaSendsNothing) {
+  drops_hint_notices = true;
+  silent_replica = cluster.replicas[GetParam()].host.address;
+  take_over_in_wave();
+  cluster.kill_replica(GetParam());
+  EXPECT_TRUE(wait_for_event(*old_device, EventKind::superseded));
+}
+
+INSTANTIATE_TEST_SUITE_P(Replicas, LoginWaveFailureTest, testing::Range(0U, 3U));
+
 TEST_F(TakeoverNoticeTest, ResumeIsAnnouncedAlthoughItsReplicaDiesAtTheGrant) {
   use_only_replica(0);
   resume_cloned_state();
