@@ -30,6 +30,16 @@ void ConnectivityProbe::start_probing(TimePoint now, bool has_attachment_search)
   is_directory_alive_ = false;
 }
 
+Duration ConnectivityProbe::get_directory_probe_interval() const {
+  return (has_cache_ ? cached_directory_probe_factor : 1) *
+         (directory_probe_interval_min +
+          directory_probe_interval_growth * round_count_ * round_count_);
+}
+
+void ConnectivityProbe::postpone_directory_probe(TimePoint now) {
+  directory_probe_time_ = std::max(directory_probe_time_, now + get_directory_probe_interval());
+}
+
 void ConnectivityProbe::handle_timeout(TimePoint now) {
   // The request is waiting for its booked slot, so the network works.
   if (now >= poll_timeout() && now - command_timeout < client_.get_refusal_time()) {
@@ -59,12 +69,7 @@ void ConnectivityProbe::handle_timeout(TimePoint now) {
   if (now < directory_probe_time_) {
     return;
   }
-  directory_probe_time_ = now + (has_cache_ ? cached_directory_probe_factor : 1) *
-                                    (directory_probe_interval_min +
-                                     directory_probe_interval_growth * round_count_ * round_count_);
-  if (std::exchange(skips_directory_probe_, false)) {
-    return;
-  }
+  directory_probe_time_ = now + get_directory_probe_interval();
   const std::size_t replica_count = client_.get_replica_count();
   const std::uint32_t index = directory_probe_count_++;
   client_.probe_replica(

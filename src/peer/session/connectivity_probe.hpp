@@ -26,8 +26,8 @@ class ConnectivityProbe : public std::enable_shared_from_this<ConnectivityProbe>
   /// Takes the datagram for an answer to the search for attachments, if there is one.
   void handle_link_datagram(TimePoint now);
 
-  /// Omits the next probe of a replica, because the request's own datagrams stand for it.
-  void skip_directory_probe() { skips_directory_probe_ = true; }
+  /// Counts a request that is sent now as a probe of a replica.
+  void postpone_directory_probe(TimePoint now);
 
   /// Returns whether nobody has answered for a whole round.
   bool is_disconnected() const;
@@ -48,6 +48,7 @@ class ConnectivityProbe : public std::enable_shared_from_this<ConnectivityProbe>
  private:
   using Answer = DirectoryClient::ProbeAnswer;
 
+  Duration get_directory_probe_interval() const;
   void handle_answer(TimePoint now, Answer answer);
 
   DirectoryClient& client_;
@@ -62,7 +63,6 @@ class ConnectivityProbe : public std::enable_shared_from_this<ConnectivityProbe>
   std::uint32_t directory_probe_count_ = 0;
   bool has_cache_ = false;
   bool has_attachment_search_ = false;
-  bool skips_directory_probe_ = false;
   bool is_directory_alive_ = false;
   /// Both since probing started.
   std::uint32_t answer_count_ = 0;

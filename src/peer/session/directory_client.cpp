@@ -246,7 +246,8 @@ Duration DirectoryClient::get_step_timeout(const Exchange& exchange) const {
   } else if (exchange.request.attempt_kind && is_first_step) {
     timeout = std::max(timeout, sign_in_retransmit_timeout_min);
   }
-  return is_first_step ? std::min(timeout, directory_hedge_delay_max) : timeout;
+  return (is_first_step ? std::min(timeout, directory_hedge_delay_max) : timeout) +
+         exchange.request.hold_duration;
 }
 
 void DirectoryClient::run_step(TimePoint now, Exchange& exchange) {

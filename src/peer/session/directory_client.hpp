@@ -38,6 +38,8 @@ struct DirectoryRequest {
   std::optional<std::uint8_t> first_replica_index;
   /// The replica has just answered, so its measured round trip includes its queue delay.
   bool is_rtt_current = false;
+  /// How long a replica is expected to hold the request. It is added to each step's timeout.
+  Duration hold_duration{};
   bool requires_direct_udp = false;
   /// A write that gets no definite answer fails with outcome_unknown.
   bool is_write = false;

@@ -66,10 +66,12 @@ inline constexpr auto answer_schedule = std::to_array<TransmissionStep>({
     {.allows_fallback = true, .uses_all_replicas = true},
 });
 
-/// For the probes beside a password challenge.
+/// For the probes beside a password challenge. The later steps only find the protocol: a slow
+/// directory must not get a connection at every replica.
 inline constexpr auto replica_search_schedule = std::to_array<TransmissionStep>({
     {.delay_min = 140ms, .uses_all_replicas = true},
-    {.allows_fallback = true, .uses_all_replicas = true},
+    {.allows_fallback = true},
+    {.allows_fallback = true},
 });
 
 /// For requests that no call waits for. TCP gets through where large datagrams do not.

@@ -54,6 +54,16 @@ bool is_final(ErrorCode code) {
          code == ErrorCode::account_exists || is_ownership_error(code);
 }
 
+/// A copy of a takeover's proof makes another replica run its fence too, and sign a second grant.
+Duration estimate_hold_duration(const proto::Challenge& challenge) {
+  // A round trip to the slowest of a quorum of witnesses, and its sync.
+  constexpr Duration fence_duration = 300ms;
+  constexpr Duration commit_duration_max = 700ms;
+  return challenge.generation() == 0
+             ? Duration{}
+             : std::min<Duration>(challenge.hold_ms() * 1ms, commit_duration_max) + fence_duration;
+}
+
 /// Only a higher login epoch of another installation proves a newer login elsewhere. Without one,
 /// a sign-out, a password change or its own later login has revoked the device, or `restore` or
 /// `recover` has lost its login. An epoch of 0 is unknown.
@@ -467,12 +477,13 @@ void SignIn::send_password_step(TimePoint now) {
     request.mutable_sign_in()->set_date_error_ms(progress_->challenge_request.date_error_ms());
     record_sent_date(now);
     const auto nearest_index = std::exchange(progress_->nearest_replica_index, std::nullopt);
-    send_request(now, {.plaintext = wire::serialize_message(request),
-                       .reply_size_max = has_lists_ ? directory::reply_plaintext_size_max
-                                                    : directory::grant_reply_size_max,
-                       .first_replica_index = nearest_index,
-                       .is_rtt_current =
-                           nearest_index && now < progress_->command_time + probe_rtt_lifetime});
+    send_request(
+        now, {.plaintext = wire::serialize_message(request),
+              .reply_size_max = has_lists_ ? directory::reply_plaintext_size_max
+                                           : directory::grant_reply_size_max,
+              .first_replica_index = nearest_index,
+              .is_rtt_current = nearest_index && now < progress_->command_time + probe_rtt_lifetime,
+              .hold_duration = estimate_hold_duration(*progress_->challenge)});
   }
 }
 
@@ -512,7 +523,7 @@ void SignIn::send_request(TimePoint now, DirectoryRequest request) {
     start_connectivity_probe(now);
   }
   if (probe && follows_silence && progress_->is_paced) {
-    probe->skip_directory_probe();
+    probe->postpone_directory_probe(now);
   }
   if (is_paced) {
     request.schedule = paced_schedule;

@@ -1,4 +1,5 @@
 #include <ranges>
+#include <set>
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
@@ -43,6 +44,27 @@ TEST_F(FenceTest, TakeoverTakesOneRoundTripMoreThanAFirstLogin) {
   EXPECT_LE(takeover_time, first_login_time + 2 * network.one_way_delay + 25ms);
   network.run_for(1s);
   EXPECT_TRUE(load_table().get_fences().empty());
+}
+
+TEST_F(FenceTest, OneReplicaRunsTheFenceOfADistantRoster) {
+  SessionDevice& device = add_device();
+  std::set<Address> granting_replicas;
+  network.filter = [&](Packet& packet) {
+    if (directory::has_type(packet.datagram, directory::DatagramType::witness_report)) {
+      packet.extra_delay = 200ms;
+    } else if (packet.destination.address == device.host.address &&
+               directory::has_type(packet.datagram, directory::DatagramType::reply)) {
+      granting_replicas.insert(packet.source);
+    }
+    return true;
+  };
+  device.start_command(make_sign_in("ann"));
+  // The challenge, which any replica may give, has arrived by then.
+  network.run_for(4 * network.one_way_delay);
+  granting_replicas.clear();
+  ASSERT_TRUE(device.wait_until_signed_in(reply_deadline));
+  network.run_for(1s);
+  EXPECT_EQ(granting_replicas.size(), 1U);
 }
 
 TEST_F(FenceTest, QuorumSufficesAndTheOthersGetTheFloorLater) {

@@ -331,6 +331,16 @@ TEST(FailoverTest, NewDeviceWithoutUdpSendsItsChallengeRequestOverTcpEarly) {
   EXPECT_LT(world.network.now - start, 250ms);
 }
 
+TEST(FailoverTest, NewDeviceDoesNotConnectToEveryReplicaOfASlowDirectory) {
+  DistantWorld world(1, 6);
+  SessionDevice& device = world.add_device();
+  std::vector<Packet> packets;
+  world.record_packets(device, packets, true);
+  ASSERT_FALSE(device.run_command(world.make_sign_in("ann")).error);
+  std::erase_if(packets, [](const Packet& packet) { return !is_tcp(packet); });
+  EXPECT_LE(packets.size(), 2U);
+}
+
 TEST(FailoverTest, LearnsAndStoresTcpAndReturnsToUdp) {
   DistantWorld world(1);
   SessionDevice& device = world.add_signed_in_device("ann");
