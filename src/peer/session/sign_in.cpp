@@ -497,6 +497,17 @@ void SignIn::record_sent_date(TimePoint now) {
   date.send_time = now;
 }
 
+// A wrong password commits nothing. The directory recognizes this device's stored login only by its
+// exact date, and would otherwise have to prove that the next command is later.
+void SignIn::restore_sent_date() {
+  const proto::ChallengeRequest& request = progress_->challenge_request;
+  std::vector<SentDate>& dates = sent_dates_.get_mutable();
+  if (const auto date = std::ranges::find(dates, progress_->user_name, &SentDate::user_name);
+      date != dates.end() && request.preceding_clock_era() != 0) {
+    date->era_and_time_ns = {request.preceding_clock_era(), request.preceding_time_ns()};
+  }
+}
+
 // The directory keeps the earlier of the two dates, and refuses if the stored login is later.
 void SignIn::renew_challenge(TimePoint now) {
   progress_->challenge.reset();
@@ -753,6 +764,9 @@ void SignIn::fail_attempt(TimePoint now, const directory::Failure& failure,
           "a sign-out, a password change or its own later sign-in has revoked this state "
           "directory, or the directory was restored from data that lacks it; sign in with the "
           "password";
+    }
+    if (code == ErrorCode::wrong_password) {
+      restore_sent_date();
     }
     report_refusal(now, error);
     const bool was_resume = progress_->is_resume();

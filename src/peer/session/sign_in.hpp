@@ -196,6 +196,7 @@ class SignIn {
   crypto::SigningKeyPair select_certified_keys() const;
   StoredCertificate create_stored_certificate(const Grant& grant) const;
   void record_sent_date(TimePoint now);
+  void restore_sent_date();
   void end_progress(TimePoint now);
   /// Returns the callback of a commit of the open attempt. It calls `next_step` after a success.
   DeviceStore::CommitCallback await_commit(std::function<void(TimePoint now)> next_step);
