@@ -14,9 +14,12 @@ constexpr Duration supernode_probe_gap = 165ms;
 constexpr std::uint32_t disconnected_round_count = 1;
 /// The cache may be empty or stale, so a device that nobody answers also asks one replica for a
 /// stateless cookie. Most links come up within seconds of a boot, so the interval grows with the
-/// square of the round count, and an outage of any length costs about 80 of these probes.
+/// square of the round count, and an outage of any length costs a resume about 80 probes.
 constexpr Duration directory_probe_interval_min = 300ms;
 constexpr Duration directory_probe_interval_growth = 1300us;
+/// A new device cannot call until its password sign-in, and only its probes notice the directory's
+/// return. It sends 0.3 datagrams a second for that.
+constexpr Duration password_probe_interval_max = 5s;
 /// One probe in this many also tries the other protocol.
 constexpr std::uint32_t directory_probes_per_fallback = 2;
 /// A device with a cache learns of its link from the supernodes, and probes replicas less often.
@@ -31,9 +34,12 @@ void ConnectivityProbe::start_probing(TimePoint now, bool has_attachment_search)
 }
 
 Duration ConnectivityProbe::get_directory_probe_interval() const {
-  return (has_cache_ ? cached_directory_probe_factor : 1) *
-         (directory_probe_interval_min +
-          directory_probe_interval_growth * round_count_ * round_count_);
+  const Duration interval =
+      directory_probe_interval_min + directory_probe_interval_growth * round_count_ * round_count_;
+  if (has_cache_) {
+    return cached_directory_probe_factor * interval;
+  }
+  return is_resume_ ? interval : std::min(interval, password_probe_interval_max);
 }
 
 void ConnectivityProbe::postpone_directory_probe(TimePoint now) {

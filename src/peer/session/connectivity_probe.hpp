@@ -17,8 +17,11 @@ namespace cedarline::peer {
 class ConnectivityProbe : public std::enable_shared_from_this<ConnectivityProbe> {
  public:
   /// `handle_reconnection` is called when a path is found after a round without one.
-  ConnectivityProbe(DirectoryClient& client, std::function<void(TimePoint)> handle_reconnection)
-      : client_(client), handle_reconnection_(std::move(handle_reconnection)) {}
+  ConnectivityProbe(DirectoryClient& client, std::function<void(TimePoint)> handle_reconnection,
+                    bool is_resume)
+      : client_(client),
+        handle_reconnection_(std::move(handle_reconnection)),
+        is_resume_(is_resume) {}
 
   /// Starts to probe once a request that is sent now has been unanswered for a round.
   void start_probing(TimePoint now, bool has_attachment_search);
@@ -53,6 +56,7 @@ class ConnectivityProbe : public std::enable_shared_from_this<ConnectivityProbe>
 
   DirectoryClient& client_;
   std::function<void(TimePoint)> handle_reconnection_;
+  bool is_resume_;
   TimePoint round_time_ = no_deadline;
   std::vector<Address> unprobed_supernodes_;
   TimePoint supernode_probe_time_ = no_deadline;

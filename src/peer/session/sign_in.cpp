@@ -339,7 +339,7 @@ void SignIn::start_connectivity_probe(TimePoint now) {
   }
   if (!progress_->connectivity_probe) {
     progress_->connectivity_probe = std::make_shared<ConnectivityProbe>(
-        client_, std::bind_front(&SignIn::handle_reconnection, this));
+        client_, std::bind_front(&SignIn::handle_reconnection, this), progress_->is_resume());
   }
   progress_->connectivity_probe->start_probing(now, owner_.has_attachment_search());
 }

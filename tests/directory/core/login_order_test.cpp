@@ -301,6 +301,17 @@ TEST_F(LoginOrderTest, NewerLoginWinsAlthoughItsPathStaysTooSlowToProveThat) {
   EXPECT_FALSE(can_ring(older));
 }
 
+TEST_F(LoginOrderTest, DeviceOnASlowPathReplacesItsOwnLoginAfterAWrongPassword) {
+  ASSERT_FALSE(newer.run_command(sign_in).error);
+  ASSERT_EQ(get_error_code(newer.run_command(make_sign_in("ann", "wrong"))),
+            ErrorCode::wrong_password);
+  network.filter = [this](Packet& packet) {
+    packet.extra_delay = packet.destination.address == newer.host.address ? 800ms : 0ms;
+    return true;
+  };
+  EXPECT_EQ(get_error_code(newer.run_command(sign_in)), std::nullopt);
+}
+
 TEST_F(LoginOrderTest, SlowPathCostsOnlyASecondChallengeWithoutARecentLogin) {
   ASSERT_FALSE(older.run_command(sign_in).error);
   network.run_for(2s);

@@ -199,6 +199,20 @@ TEST(FailoverTest, CutOffDeviceWithoutACacheProbesTheDirectory) {
   }
 }
 
+TEST(FailoverTest, NewDeviceSignsInSoonAfterALongOutage) {
+  for (std::uint64_t seed = 0; seed < seed_count; ++seed) {
+    DistantWorld world(seed);
+    SessionDevice& device = world.add_device();
+    std::vector<Packet> packets;
+    world.record_packets(device, packets, false);
+    device.start_command(world.make_sign_in("ann"));
+    world.network.run_for(5min);
+    EXPECT_LE(packets.size(), 300U);
+    world.network.filter = nullptr;
+    EXPECT_TRUE(device.wait_until_signed_in(6s)) << "seed " << seed;
+  }
+}
+
 TEST(FailoverTest, ConnectedDeviceKeepsItsBackoffWhileTheDirectoryIsSilent) {
   DistantWorld world(1);
   SessionDevice& device = world.add_signed_in_device("ann");
