@@ -194,11 +194,7 @@ void Estimator::handle_timeout(TimePoint now) {
     if (now < probe_time_ + serving_probe_interval) {
       urgent_limiter_.try_consume(now, urgent_probe_rate);
     }
-    // Pairs measure the jitter, for which one a second is enough.
-    if (now >= pair_time_ + 1s || monitor_.is_suspicious(now) || capacity_kbps_ == 0) {
-      pair_time_ = now;
-      send_probe(now);
-    }
+    send_probe(now);
     send_probe(now);
   }
   if (is_train_due(now) && echo_count_ >= echoes_before_train && !monitor_.is_suspicious(now)) {

@@ -85,7 +85,6 @@ class Estimator final : public Node {
   Duration socket_delay_{};
   TimePoint timeout_ = no_deadline;
   TimePoint probe_time_;
-  TimePoint pair_time_ = TimePoint::min();
   TimePoint next_sampling_time_ = TimePoint::min();
   TimePoint next_train_time_;
   TimePoint train_end_time_ = TimePoint::min();
