@@ -60,6 +60,7 @@ code of its time, and names commits. All testers and reviewers in it are models.
 - [promotion-rate](decisions/promotion-rate.md): How a candidate chooses its probability of promotion.
 - [supernode-congestion](decisions/supernode-congestion.md): A congested supernode must keep its clients.
 - [supernode-standing](decisions/supernode-standing.md): The directory lists supernodes by others' evidence, not by their claims.
+- [idle-datagrams](decisions/idle-datagrams.md): What an idle client's datagrams are for, and heartbeats in place of pings.
 - [uplink-estimator](decisions/uplink-estimator.md): Trains raise the uplink's estimate, and one-way delay lowers it.
 - [uplink-full-queue](decisions/uplink-full-queue.md): Measuring an uplink whose queue is full before the first probe.
 - [uplink-sharing](decisions/uplink-sharing.md): The relay's share of the uplink, and the pool's reserve.
