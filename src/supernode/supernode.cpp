@@ -323,7 +323,7 @@ void Supernode::handle_tick(TimePoint now) {
   cold_clients_.erase_expired_clients(now);
   attachments_.set_fast_detection(now, !service_ && cold_clients_.get_client_count() > 0);
   if (service_) {
-    update_service(now, elapsed);
+    update_service(now);
   } else {
     update_candidacy(now, elapsed);
   }
@@ -436,7 +436,7 @@ bool Supernode::is_untested_and_unused(TimePoint now) const {
          fallback_.should_end_unused_term(now - election_.get_term_start_time());
 }
 
-void Supernode::update_service(TimePoint now, Duration elapsed) {
+void Supernode::update_service(TimePoint now) {
   AttachmentHost& host = service_->get_host();
   const overlay::PeerConfig& config = context_.config;
   host.handle_tick(now);
@@ -457,7 +457,7 @@ void Supernode::update_service(TimePoint now, Duration elapsed) {
     start_draining(now, handover_timeout);
   } else if (reachability_.is_unreachable() || (may_serve() && is_untested_and_unused(now))) {
     start_draining(now, unreachable_drain_timeout);
-  } else if ((evaluate_surplus(now, elapsed) || should_shed_clients) && !is_operator_run()) {
+  } else if ((evaluate_surplus(now) || should_shed_clients) && !is_operator_run()) {
     start_draining(now, surplus_drain_timeout);
   }
   if (now >= drain_deadline_ || (host.is_draining() && service_->is_ready_to_exit())) {
@@ -468,12 +468,8 @@ void Supernode::update_service(TimePoint now, Duration elapsed) {
 }
 
 // Any account can gossip false loads, so this supernode's own must agree.
-bool Supernode::evaluate_surplus(TimePoint now, Duration elapsed) {
-  const PoolLoad mean_load = gossip_.compute_mean_load();
-  const std::size_t listed_count =
-      reporter_.is_directory_silent(now) ? 0 : reporter_.get_sample().supernode_count;
-  return (election_.evaluate_surplus(now, mean_load, get_pool_size(now)) ||
-          election_.evaluate_false_alarm(now, mean_load, listed_count, elapsed)) &&
+bool Supernode::evaluate_surplus(TimePoint now) {
+  return election_.evaluate_surplus(now, gossip_.compute_mean_load(), get_pool_size(now)) &&
          gossip_.get_own_load().value_or(PoolLoad{}).slot_load < surplus_demand;
 }
 

@@ -101,8 +101,8 @@ class Supernode final : public overlay::Component, private link::Handler {
   void update_uplink(TimePoint now);
   std::vector<Address> sample_reflectors();
   void update_candidacy(TimePoint now, Duration elapsed);
-  void update_service(TimePoint now, Duration elapsed);
-  bool evaluate_surplus(TimePoint now, Duration elapsed);
+  void update_service(TimePoint now);
+  bool evaluate_surplus(TimePoint now);
   bool is_gossip_due(TimePoint now) const;
   void exchange_gossip(TimePoint now);
   std::optional<Address> sample_roster_partner(TimePoint now);

@@ -54,9 +54,6 @@ constexpr double demand_after_demotion_max = 0.95;
 /// Longer than the dip between a storm's shutdowns and its first restarts.
 constexpr Duration surplus_duration_min = 60s;
 constexpr Duration demotion_time_constant = 90s;
-/// The directory lists a dead supernode for this long.
-constexpr Duration false_alarm_delay = 15s;
-constexpr Duration false_alarm_time_constant = 10s;
 /// A shorter term is a flap.
 constexpr Duration stable_term_duration = 10min;
 constexpr Duration backoff_min = 15s;
@@ -205,24 +202,9 @@ bool Election::evaluate_surplus(TimePoint now, const PoolLoad& mean_load, std::s
                                 to_seconds(demotion_time_constant));
 }
 
-// The pool only returns to its former size, so a storm's dip is no reason to wait.
-bool Election::evaluate_false_alarm(TimePoint now, const PoolLoad& mean_load,
-                                    std::size_t listed_count, Duration elapsed) {
-  const Duration term_duration = now - term_start_time_;
-  if (!replaced_count_ || term_duration < false_alarm_delay ||
-      term_duration > false_alarm_delay + surplus_duration_min || listed_count <= pool_size_min) {
-    return false;
-  }
-  const double surplus_share = 1 - std::max(compute_pool_demand(mean_load) / surplus_demand,
-                                            *replaced_count_ / static_cast<double>(listed_count));
-  return surplus_share > 0 &&
-         random_.draw_bernoulli(surplus_share * to_seconds(std::min(elapsed, evaluation_gap_max)) /
-                                to_seconds(false_alarm_time_constant));
-}
-
 void Election::start_term(TimePoint now) {
   term_start_time_ = now;
-  replaced_count_ = budget_.start_term();
+  budget_.start_term();
   surplus_duration_ = {};
   empty_pool_doubling_count_ = 0;
 }

@@ -71,11 +71,6 @@ class Election {
   /// Returns whether to start draining. Call about once a second while serving.
   bool evaluate_surplus(TimePoint now, const PoolLoad& mean_load, std::size_t pool_size);
 
-  /// The same for a replacement that the pool turns out not to need. `listed_count` is the
-  /// directory's current count of supernodes.
-  bool evaluate_false_alarm(TimePoint now, const PoolLoad& mean_load, std::size_t listed_count,
-                            Duration elapsed);
-
   void start_term(TimePoint now);
   TimePoint get_term_start_time() const { return term_start_time_; }
   void finish_term(TimePoint now);
@@ -111,8 +106,6 @@ class Election {
   double empty_pool_doubling_count_ = 0;
   Duration surplus_duration_{};
   std::optional<TimePoint> evaluation_time_;
-  /// See ReplacementBudget::start_term.
-  std::optional<double> replaced_count_;
   TimePoint term_start_time_;
   TimePoint term_end_time_;
   TimePoint backoff_end_time_ = TimePoint::min();

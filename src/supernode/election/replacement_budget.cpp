@@ -71,10 +71,10 @@ void ReplacementBudget::add_observation(TimePoint now, double demand, Duration c
 
 void ReplacementBudget::add_mass_failure(TimePoint now) { renewal_time_ = now + renewal_delay; }
 
-std::optional<double> ReplacementBudget::start_term() {
+void ReplacementBudget::start_term() {
   rank_.reset();
+  renewal_time_ = no_deadline;
   silence_duration_ = {};
-  return std::exchange(renewal_time_, no_deadline) == no_deadline ? std::nullopt : needed_count_;
 }
 
 double ReplacementBudget::compute_share() const {

@@ -24,9 +24,7 @@ class ReplacementBudget {
   void add_mass_failure(TimePoint now);
   /// No supernode has answered for another `elapsed`.
   void add_silence(Duration elapsed) { silence_duration_ += elapsed; }
-  /// Returns the supernodes that the pool needed before the mass failure that this term follows.
-  /// It is absent for any other term, and if the directory had not counted the clients.
-  std::optional<double> start_term();
+  void start_term();
 
   /// Returns the share of the qualified candidates that are replacements. It can exceed 1.
   double compute_share() const;
