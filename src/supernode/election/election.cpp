@@ -22,6 +22,9 @@ constexpr double own_demand_min = 0.1;
 /// until someone is found, so the first wave is a few percent of any number of candidates.
 constexpr double empty_pool_promotion_rate = 0.015;
 constexpr Duration empty_pool_doubling_time = 2s;
+/// Repeated reports of one mass failure qualify ever slower uplinks, so few of those peers serve.
+constexpr Duration mass_failure_duration = 15s;
+constexpr double late_replacement_share = 0.2;
 
 // The reliability threshold
 
@@ -177,7 +180,11 @@ bool Election::evaluate_empty_pool(TimePoint now, bool is_confirmed, bool is_ask
 bool Election::evaluate_mass_failure(TimePoint now, bool has_candidates) {
   shortage_seconds_ += (has_candidates ? 1 : 2) * to_seconds(promotion_time_constant);
   pool_uplink_kbps_ /= 2;
-  return is_replacement(now);
+  if (now >= mass_failure_end_time_) {
+    mass_failure_end_time_ = now + mass_failure_duration;
+    return is_replacement(now);
+  }
+  return is_qualified(now) && budget_.is_replacement(late_replacement_share);
 }
 
 bool Election::evaluate_surplus(TimePoint now, const PoolLoad& mean_load, std::size_t pool_size) {

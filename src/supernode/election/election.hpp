@@ -108,6 +108,7 @@ class Election {
   std::optional<TimePoint> evaluation_time_;
   TimePoint term_start_time_;
   TimePoint term_end_time_;
+  TimePoint mass_failure_end_time_ = TimePoint::min();
   TimePoint backoff_end_time_ = TimePoint::min();
 };
 

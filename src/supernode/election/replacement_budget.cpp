@@ -96,11 +96,11 @@ double ReplacementBudget::compute_share() const {
   return std::max(share.value_or(default_share), share_min) * std::exp2(doubling_count);
 }
 
-bool ReplacementBudget::is_replacement() {
+bool ReplacementBudget::is_replacement(double share_max) {
   if (!rank_) {
     rank_ = random_.draw_fraction();
   }
-  return *rank_ < compute_share();
+  return *rank_ < std::min(compute_share(), share_max);
 }
 
 }  // namespace cedarline::supernode

@@ -28,7 +28,8 @@ class ReplacementBudget {
 
   /// Returns the share of the qualified candidates that are replacements. It can exceed 1.
   double compute_share() const;
-  bool is_replacement();
+  /// With a `share_max`, only the replacements with the lowest ranks count.
+  bool is_replacement(double share_max = 1);
   /// Returns whether the last sample lets this peer replace a silent pool whatever its rank: it
   /// lists no supernode, or this peer has restarted with a pool that is not sparse. Each promotion
   /// makes the listed pool sparser.
