@@ -28,10 +28,11 @@ constexpr Duration estimate_duration_min = 10s;
 /// A longer gap between observations is not a candidate's regular interval.
 constexpr Duration observation_gap_max = 10s;
 
-/// A rank is renewed after this long without a mass failure, unless the pool's demand is lower:
-/// the last replacements are then still a surplus.
+/// A rank is renewed after this long without a mass failure. Below the demand, the last
+/// replacements may still be a surplus, and the renewal also waits for their demotion.
 constexpr Duration renewal_delay = 30s;
 constexpr double renewal_demand_min = 0.5;
+constexpr Duration surplus_renewal_delay = 5min;
 
 }  // namespace
 
@@ -55,7 +56,7 @@ void ReplacementBudget::add_sample(const overlay::PoolSample& sample, double tar
 void ReplacementBudget::add_observation(TimePoint now, double demand, Duration candidate_interval) {
   silence_duration_ = {};
   is_loss_confirmed_ = false;
-  if (now >= renewal_time_ && demand >= renewal_demand_min) {
+  if (now - (demand >= renewal_demand_min ? Duration{} : surplus_renewal_delay) >= renewal_time_) {
     renewal_time_ = no_deadline;
     rank_.reset();
   }

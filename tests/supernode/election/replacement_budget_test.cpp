@@ -89,9 +89,10 @@ TEST_F(ReplacementBudgetTest, ManyQualifiedCandidatesLowerTheShare) {
   EXPECT_NEAR(budget.compute_share(), 0.15, 1e-6);
 }
 
-TEST_F(ReplacementBudgetTest, OnlyACalmPoolWithoutASurplusRenewsTheRanks) {
+TEST_F(ReplacementBudgetTest, OnlyACalmPoolRenewsTheRanksAndASurplusDelaysThat) {
   EXPECT_NEAR(count_replacements(29s, 1), 200, 40);
-  EXPECT_NEAR(count_replacements(1h, 0.4), 200, 40);
+  EXPECT_NEAR(count_replacements(5min, 0.4), 200, 40);
+  EXPECT_NEAR(count_replacements(6min, 0.4), 893, 40);
   EXPECT_NEAR(count_replacements(30s, 1), 893, 40);
 }
 
