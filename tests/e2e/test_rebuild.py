@@ -59,6 +59,33 @@ def test_store_behind_the_trimmed_log_keeps_its_table_files(tmp_path: Path) -> N
         assert follower.list_events("checkpoint_offered")[0]["missing_size"] < store_size / 4
 
 
+def test_scan_that_the_log_has_passed_is_repeated_only_after_the_open(tmp_path: Path) -> None:
+    with Cluster(tmp_path) as cluster:
+        receiver, *others = cluster.replicas
+        receiver.set_config_value("transfer_mib_per_second", 1)
+        for replica in others:
+            replica.set_config_value("log_retention_mib", 0)
+        cluster.import_accounts()
+        start_replicas(cluster.replicas)
+        receiver.wipe_disk()
+        # The scan begins by locking the downloaded store.
+        lock_file = receiver.data_directory / "scratch/store/LOCK"
+        receiver.command_prefix = ["strace", "--quiet=all", "--follow-forks", "--output=/dev/null",
+                                   "--daemonize=pgroup", f"--trace-path={lock_file}",
+                                   "--inject=openat:signal=STOP:when=1"]
+        verification_count = receiver.count_events("store_verified")
+        receiver.start_process()
+        wait_until(lock_file.exists, RECOVERY_TIMEOUT)
+        revision = receiver.list_events("checkpoint_offered")[-1]["revision"]
+        cluster.write_contacts(others[0])
+        wait_until(lambda: all(replica.get_metric("trimmed_revision") > revision
+                               for replica in others), RECOVERY_TIMEOUT)
+        receiver.signal_group(signal.SIGCONT)
+        cluster.check_durability()
+        assert receiver.count_events("checkpoint_offered") > 1
+        wait_until(lambda: receiver.count_events("store_verified") > verification_count)
+
+
 def test_long_log_is_applied_from_a_copy_of_the_database(tmp_path: Path) -> None:
     with Cluster(tmp_path) as cluster:
         import_load_accounts(cluster)

@@ -28,7 +28,9 @@ void LogFollower::follow_log(const std::stop_token& stop_token) {
       } catch (const rpc::RpcError& error) {
         log_failure("log_read_failed", error.what());
       } catch (const ReadInterruption&) {
-        // The loop checks both causes again.
+        if (stop_token.stop_requested()) {
+          return;
+        }
       }
     }
     if (!state_.sleep_unless_stopped(stop_token, state_poll_interval)) {
