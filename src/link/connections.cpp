@@ -141,7 +141,7 @@ void Connections::handle_unanswered_request(TimePoint now, Link& link) {
   }
 }
 
-bool Connections::prepare_to_send(TimePoint now, Link& link, const Preview& preview) {
+bool Connections::prepare_to_send(TimePoint now, Link& link, const HelloCause& cause) {
   if (link.is_initiator && now - link.initiator.send_time >= get_idle_timeout(link) - 1s) {
     links_.reset_link(link);  // The responder may have forgotten it.
   }
@@ -156,20 +156,32 @@ bool Connections::prepare_to_send(TimePoint now, Link& link, const Preview& prev
     return true;
   }
   if (link.hello_count == 0 || now - link.initiator.send_time >= hello_interval_min) {
-    send_hello(now, link, preview);
+    send_hello(now, link, cause);
   }
   return false;
 }
 
-void Connections::send_hello(TimePoint now, Link& link, const Preview& preview) {
+void Connections::send_hello(TimePoint now, Link& link, const HelloCause& cause) {
+  const bool is_budget_low = cause.is_budgeted && now < send_budget_.get_available_time(
+                                                            send_budget_.get_repetition_reserve());
+  if (cause.is_budgeted && !send_budget_.try_consume(now, get_hello_reserve(link))) {
+    // The cookie is overdue, so its delay is no sample of the round trip.
+    link.hello_count += link.hello_count == 1 ? 1 : 0;
+    return;
+  }
+  const Preview& preview = cause.preview;
   wire::Writer hello;
   write_prefix(hello, DatagramType::hello, link.connection_id);
   hello.write(static_cast<std::uint8_t>(preview.payload.size()), preview.channel)
       .write_bytes(preview.payload);
   hello.pad_to(cookie_datagram_size);
-  for (const Protocol protocol : protocol_selector_.select_protocols(
-           now, ServerKind::supernode, protocol_selector_.get_preferred_protocol(),
-           now - link.receive_time)) {
+  const Duration unanswered_duration = now - link.receive_time;
+  for (const Protocol protocol :
+       cause.is_budgeted
+           ? protocol_selector_.select_budgeted_protocols(now, unanswered_duration, is_budget_low)
+           : protocol_selector_.select_protocols(now, ServerKind::supernode,
+                                                 protocol_selector_.get_preferred_protocol(),
+                                                 unanswered_duration)) {
     dependencies_.transport.send({link.remote.address, protocol}, hello.get_view());
   }
   link.hello_count += link.hello_count < UINT8_MAX ? 1 : 0;
@@ -197,6 +209,15 @@ void Connections::send_ticket_rejection(TimePoint now, const Endpoint& destinati
 
 void Connections::send_frame(TimePoint now, Link& link, ByteView frame,
                              TrafficClass traffic_class) {
+  // Not on receipt of the cookie, because no transmission may be waiting for it any more.
+  if (link.state == Link::State::opening && link.sent_packet_count == 0 &&
+      !derive_keys(link, link.initiator.cookie, crypto::PublicKey(link.key))) {
+    ++dependencies_.drops.malformed;
+    links_.reset_link(link);
+  }
+  if (link.state == Link::State::idle) {
+    return;
+  }
   if (link.is_initiator) {
     link.initiator.send_time = now;
     record_channel(link, frame);
@@ -347,12 +368,13 @@ void Connections::handle_initiator_datagram(TimePoint now, const Endpoint& sourc
     return;
   }
   protocol_selector_.handle_supernode_answer(now, source.protocol);
+  send_budget_.record_answer(now);
   using enum Link::State;
   if (type == DatagramType::cookie && link->state == awaiting_cookie) {
     handle_cookie(now, source, *link, reader);
   } else if (type == DatagramType::early_response && link->state == awaiting_cookie) {
     owner_.handle_early_response(now, *link, reader.read_remaining());
-  } else if (type == DatagramType::to_initiator && link->state != awaiting_cookie) {
+  } else if (type == DatagramType::to_initiator && link->has_presented_credentials()) {
     if (wire::Writer frame; decrypt_packet(*link, reader, frame)) {
       handle_frame(now, source, *link, frame.get_view());
     }
@@ -377,11 +399,12 @@ void Connections::handle_cookie(TimePoint now, const Endpoint& source, Link& lin
     return;
   }
   link.initiator.cookie = reader.read<std::uint64_t>();
-  const auto remote_key = reader.read<crypto::PublicKey>();
-  if (!reader.is_complete() || !derive_keys(link, link.initiator.cookie, remote_key)) {
+  link.key = reader.read<crypto::PublicKey>();
+  if (!reader.is_complete()) {
     ++dependencies_.drops.malformed;
     return;
   }
+  link.sent_packet_count = 0;
   // The first exchange over TCP includes the connection's own handshake.
   if (link.hello_count == 1 && source.protocol == Protocol::udp) {
     add_rtt_sample(link, now - link.initiator.send_time);
@@ -471,6 +494,7 @@ void Connections::handle_frame(TimePoint now, const Endpoint& source, Link& link
   link.state = Link::State::established;
   if (!link.is_initiator) {
     record_channel(link, frame);
+    send_budget_.record_answer(now);
   }
   // An unvalidated address is never sent more bytes than came from it.
   if (!link.is_initiator && source != link.remote &&

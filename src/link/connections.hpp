@@ -12,6 +12,7 @@
 #include "crypto/ticket.hpp"
 #include "link/link_set.hpp"
 #include "link/protocol_selector.hpp"
+#include "link/send_budget.hpp"
 
 namespace cedarline::link {
 
@@ -34,6 +35,12 @@ struct Dependencies {
 struct Preview {
   Channel channel{};
   ByteView payload;
+};
+
+/// The transmission for which a hello is sent. By default, the hello is outside the SendBudget.
+struct HelloCause {
+  Preview preview;
+  bool is_budgeted = false;
 };
 
 class Connections {
@@ -79,6 +86,14 @@ class Connections {
 
   ProtocolSelector& get_protocol_selector() { return protocol_selector_; }
 
+  SendBudget& get_send_budget() { return send_budget_; }
+  /// Returns the tokens of the budget that the next hello of `link` must leave.
+  int get_hello_reserve(const Link& link) const {
+    return link.state == Link::State::awaiting_cookie && link.hello_count > 0
+               ? send_budget_.get_repetition_reserve()
+               : 0;
+  }
+
   RttEstimator& get_typical_rtt() { return typical_rtt_; }
   /// `link` may be null.
   const RttEstimator& get_rtt_estimator(const Link* link) const {
@@ -96,7 +111,7 @@ class Connections {
   }
 
   /// Returns whether send_frame may be called. If not, advances the handshake.
-  bool prepare_to_send(TimePoint now, Link& link, const Preview& preview = {});
+  bool prepare_to_send(TimePoint now, Link& link, const HelloCause& cause = {});
   void abort_handshake(Link& link) { links_.reset_link(link); }
   void send_frame(TimePoint now, Link& link, ByteView frame,
                   TrafficClass traffic_class = TrafficClass::attachment);
@@ -140,7 +155,7 @@ class Connections {
     float hello_rate = 10'000;
   };
 
-  void send_hello(TimePoint now, Link& link, const Preview& preview);
+  void send_hello(TimePoint now, Link& link, const HelloCause& cause);
   void send_notice(const Endpoint& destination, DatagramType type, ConnectionId connection_id);
   void send_packet(Link& link, const Endpoint& destination, wire::Writer& datagram, ByteView frame,
                    TrafficClass traffic_class);
@@ -176,6 +191,7 @@ class Connections {
   Lazy<ResponderState> responder_;
   TimePoint next_sweep_time_;
   RttEstimator typical_rtt_;
+  SendBudget send_budget_;
   ProtocolSelector protocol_selector_{typical_rtt_};
 };
 

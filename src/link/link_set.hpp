@@ -21,7 +21,7 @@ struct Link {
   enum class State : std::uint8_t {
     idle,  ///< The next transmission starts a handshake.
     awaiting_cookie,
-    opening,  ///< Has keys. Each packet repeats the credentials until one is answered.
+    opening,  ///< Has a cookie. Each packet repeats the credentials until one is answered.
     established,
   };
 
@@ -57,7 +57,8 @@ struct Link {
   RttEstimator rtt;
   std::uint64_t sent_packet_count = 0;
   crypto::ReplayWindow replay_window;
-  /// Of both directions, whose nonces are disjoint.
+  /// Of both directions, whose nonces are disjoint. From the cookie until the first packet, it is
+  /// the responder's exchange key.
   crypto::Key key{};
   /// `is_initiator` selects the member.
   union {

@@ -10,6 +10,8 @@ namespace cedarline::link {
 namespace {
 
 constexpr std::size_t prefetched_transmissions_max = 4;
+/// A withheld hello waits this much longer for a token than the attachment search does.
+constexpr Duration search_precedence = 1ms;
 
 void increment_saturating(std::uint8_t& counter) { counter += counter < UINT8_MAX ? 1 : 0; }
 
@@ -62,26 +64,41 @@ void LinkTable::start_transmission(TimePoint now, Transmission transmission) {
 void LinkTable::send_transmission(TimePoint now, std::uint32_t request_id) {
   Transmission& transmission = *transmissions_.at(request_id);
   Link* link = connections_.find_link(transmission.link);
-  timers_.erase({transmission.timer, request_id});
-  transmission.timer =
-      link == nullptr ? transmission.deadline
-                      : std::min(transmission.deadline,
-                                 now + connections_.get_rtt_estimator(link).get_retransmit_interval(
-                                           transmission.timeout_count));
-  timers_.emplace(transmission.timer, request_id);
   if (link == nullptr) {
+    set_timer(request_id, transmission, transmission.deadline);
     return;
   }
-  if (!connections_.prepare_to_send(now, *link, {transmission.destination, transmission.preview})) {
+  set_timer(request_id, transmission,
+            now + connections_.get_rtt_estimator(link).get_retransmit_interval(
+                      transmission.timeout_count));
+  const bool is_budgeted = SendBudget::is_budgeted(transmission.destination);
+  const TimePoint token_time =
+      get_send_budget().get_available_time(connections_.get_hello_reserve(*link));
+  if (!connections_.prepare_to_send(
+          now, *link, {{transmission.destination, transmission.preview}, is_budgeted})) {
     awaiting_handshake_.get_mutable().emplace(link->id, request_id);
+    transmission.is_withheld = is_budgeted && now < token_time;
+    if (transmission.is_withheld) {
+      has_withheld_hello_ = true;
+      set_timer(request_id, transmission, token_time + search_precedence);
+    }
     return;
   }
+  transmission.is_withheld = false;
   if (!transmission.is_request) {
     // After a pause, the end of the handshake can precede the timer.
     if (now < transmission.deadline) {
       send_message(now, *link, transmission.destination, transmission.payload);
     }
     finish_transmission(request_id);
+    return;
+  }
+  // A first attempt always leaves, because its sender takes a timeout for the receiver's failure.
+  // Most losses are isolated, so the second attempt may use the reserve.
+  if (is_budgeted &&
+      !get_send_budget().try_consume(
+          now, transmission.attempt > 1 ? get_send_budget().get_repetition_reserve() : 0) &&
+      transmission.attempt > 0) {
     return;
   }
   if (transmission.attempt == 0) {
@@ -95,6 +112,34 @@ void LinkTable::send_transmission(TimePoint now, std::uint32_t request_id) {
   frame.write(FrameType::request, transmission.destination, request_id, transmission.attempt)
       .write_bytes(transmission.payload);
   send_attempt(now, *link, frame.get_view(), transmission.destination, transmission.attempt);
+}
+
+void LinkTable::set_timer(std::uint32_t request_id, Transmission& transmission, TimePoint time) {
+  timers_.erase({transmission.timer, request_id});
+  transmission.timer = std::min(time, transmission.deadline);
+  timers_.emplace(transmission.timer, request_id);
+}
+
+bool LinkTable::is_awaiting_cookie(const Address& address) const {
+  const Link* link = connections_.get_links().find_initiated_link(address);
+  return link != nullptr && link->state == Link::State::awaiting_cookie;
+}
+
+void LinkTable::expire_queued_transmissions(TimePoint now, const Address& address, Channel source) {
+  const Link* link = connections_.get_links().find_initiated_link(address);
+  if (link == nullptr) {
+    return;
+  }
+  const std::vector queued(awaiting_handshake_->lower_bound({link->id, 0}),
+                           awaiting_handshake_->upper_bound({link->id, UINT32_MAX}));
+  for (const auto& [link_id, request_id] : queued) {
+    if (Transmission& transmission = *transmissions_.at(request_id);
+        transmission.source == source) {
+      stop_awaiting_handshake(link_id, request_id);
+      transmission.deadline = std::min(transmission.deadline, now);
+      set_timer(request_id, transmission, now);
+    }
+  }
 }
 
 void LinkTable::send_attempt(TimePoint now, Link& link, ByteView frame, Channel channel,
@@ -133,13 +178,27 @@ bool LinkTable::handle_half(TimePoint now, Link& link, bool is_first, wire::Read
          handle_frame(now, link, type, reader);
 }
 
+void LinkTable::handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram) {
+  connections_.handle_datagram(now, source, datagram);
+  SendBudget& budget = get_send_budget();
+  if (!has_withheld_hello_ || now < budget.get_available_time(budget.get_repetition_reserve())) {
+    return;
+  }
+  // Answers have refilled the budget.
+  has_withheld_hello_ = false;
+  for (const auto& [request_id, transmission] : transmissions_) {
+    if (transmission->is_withheld) {
+      set_timer(request_id, *transmission, std::min(transmission->timer, now + search_precedence));
+    }
+  }
+}
+
 void LinkTable::handle_route_change(TimePoint now) {
   get_protocol_selector().handle_route_change();
+  get_send_budget().refill(now);
   for (const auto& [request_id, transmission] : transmissions_) {
     if (std::exchange(transmission->timeout_count, 0) > 0) {
-      timers_.erase({transmission->timer, request_id});
-      transmission->timer = std::min(transmission->timer, now);
-      timers_.emplace(transmission->timer, request_id);
+      set_timer(request_id, *transmission, std::min(transmission->timer, now));
     }
   }
 }
@@ -177,9 +236,7 @@ bool LinkTable::try_postpone_retransmission(TimePoint now, std::uint32_t request
       backlog_->get_read_time(now) >= transmission.last_send_time + timeout) {
     return false;
   }
-  timers_.erase({transmission.timer, request_id});
-  transmission.timer = std::min(transmission.deadline, now + timeout);
-  timers_.emplace(transmission.timer, request_id);
+  set_timer(request_id, transmission, now + timeout);
   return true;
 }
 
@@ -197,7 +254,9 @@ void LinkTable::handle_timeout(TimePoint now) {
       if (try_postpone_retransmission(now, request_id)) {
         continue;
       }
-      increment_saturating(transmission.timeout_count);
+      if (!std::exchange(transmission.is_withheld, false)) {
+        increment_saturating(transmission.timeout_count);
+      }
       // Other channels are left out: a supernode that was paused would reset all its links at once.
       if (transmission.destination == Channel::attachment_server) {
         connections_.reset_expired_udp_link(now, transmission.link);
@@ -277,6 +336,10 @@ void LinkTable::handle_response(TimePoint now, Link& link, const RequestHandle& 
                                 ByteView payload) {
   const auto entry = transmissions_.find(request.request_id);
   if (entry == transmissions_.end() || entry->second->link != link.id) {
+    if (Handler* handler = handlers_.find_handler(Channel::attachment_client);
+        handler != nullptr && link.is_initiator) {
+      handler->handle_late_response(now, link.remote.address);
+    }
     return;
   }
   const Transmission& transmission = *entry->second;

@@ -37,6 +37,14 @@ class LinkTable final : public Node, private Connections::Owner {
     connections_.prepare_to_send(now, connections_.connect(now, address));
   }
 
+  /// Returns whether the link to `address` has begun a handshake that is not yet answered.
+  bool is_awaiting_cookie(const Address& address) const;
+
+  /// Makes the transmissions of `source` that wait for a handshake with `address` time out now.
+  void expire_queued_transmissions(TimePoint now, const Address& address, Channel source);
+
+  SendBudget& get_send_budget() { return connections_.get_send_budget(); }
+
   void reset_suspected_link(const Address& address) { connections_.reset_suspected_link(address); }
 
   void set_hello_rate(float hellos_per_second) { connections_.set_hello_rate(hellos_per_second); }
@@ -53,16 +61,14 @@ class LinkTable final : public Node, private Connections::Owner {
   ProtocolSelector& get_protocol_selector() { return connections_.get_protocol_selector(); }
   Protocol get_preferred_protocol() { return get_protocol_selector().get_preferred_protocol(); }
 
-  /// Repeats the transmissions that have timed out, without their back-off.
+  /// Refills the SendBudget, and repeats the transmissions that have timed out without back-off.
   void handle_route_change(TimePoint now);
 
   /// Sets how long the next UDP datagram, of any family, has waited in the socket.
   void set_queue_delay(TimePoint now, Duration delay);
 
   /// Takes the datagrams of wire::Family::link.
-  void handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram) override {
-    connections_.handle_datagram(now, source, datagram);
-  }
+  void handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram) override;
   void handle_timeout(TimePoint now) override;
   TimePoint poll_timeout() const override {
     return timers_.empty() ? no_deadline : timers_.begin()->first;
@@ -80,6 +86,8 @@ class LinkTable final : public Node, private Connections::Owner {
     Channel source{};
     Channel destination{};
     bool is_request = false;
+    /// Its hello waits for the SendBudget, so the timer is no timeout.
+    bool is_withheld = false;
     std::uint8_t timeout_count = 0;
     std::uint8_t attempt = 0;
     TimePoint deadline;
@@ -97,6 +105,7 @@ class LinkTable final : public Node, private Connections::Owner {
                     std::uint8_t attempt);
   void start_transmission(TimePoint now, Transmission transmission);
   void send_transmission(TimePoint now, std::uint32_t request_id);
+  void set_timer(std::uint32_t request_id, Transmission& transmission, TimePoint time);
   /// Returns false unless the response may be waiting in this peer's socket.
   bool try_postpone_retransmission(TimePoint now, std::uint32_t request_id);
   /// Returns whether an earlier copy of the request was handled while this one was in the socket.
@@ -125,6 +134,8 @@ class LinkTable final : public Node, private Connections::Owner {
   Lazy<FrameReassembler> reassembler_;
   Lazy<SocketBacklog> backlog_;
   std::uint32_t request_count_ = 0;
+  /// False if no transmission is withheld.
+  bool has_withheld_hello_ = false;
   /// The request whose handler is running. Only a response to it measures the round trip.
   const RequestHandle* current_request_ = nullptr;
 };

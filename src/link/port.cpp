@@ -44,7 +44,8 @@ void Port::send_message(TimePoint now, LinkId link, Channel destination, ByteVie
   if (!check_payload_size(payload) || state == nullptr) {
     return;
   }
-  if (table_.connections_.prepare_to_send(now, *state)) {
+  if (table_.connections_.prepare_to_send(now, *state,
+                                          {.is_budgeted = SendBudget::is_budgeted(destination)})) {
     table_.send_message(now, *state, destination, payload);
     return;
   }

@@ -113,6 +113,9 @@ class Handler {
   /// Only on Channel::attachment_client. The responder at `address` claims not to know an
   /// established link, as after a restart. It must not call the port.
   virtual void handle_unknown_link(TimePoint /*now*/, const Address& /*address*/) {}
+  /// Only on Channel::attachment_client. The responder at `address` has answered a request, of any
+  /// port, that is no longer open.
+  virtual void handle_late_response(TimePoint /*now*/, const Address& /*address*/) {}
 
   // Only on Channel::network_update. A ticket under a retired key opens no link, so the rejection
   // itself carries the configuration. It is not authenticated, and not sent if it is empty.

@@ -3,11 +3,16 @@
 #include <algorithm>
 #include <array>
 
+#include "base/constants.hpp"
+
 namespace cedarline::link {
 namespace {
 
 /// Longer than the keepalive interval of an attached client.
 constexpr Duration supernode_udp_lifetime = 10s;
+/// A TCP connection costs a silent pool far more than a datagram, and the client a descriptor. The
+/// burst covers a client's attachments, and an answer over the other protocol restores it.
+constexpr Rate fallback_rate{.units_per_second = 0.25, .burst_units = attachments_max};
 constexpr Duration udp_probe_interval = 60s;
 
 constexpr std::array both_protocols{Protocol::udp, Protocol::tcp};
@@ -38,7 +43,23 @@ std::span<const Protocol> ProtocolSelector::select_protocols(TimePoint now, Serv
   return std::span(both_protocols).subspan(is_udp ? 0 : 1, 1);
 }
 
+std::span<const Protocol> ProtocolSelector::select_budgeted_protocols(TimePoint now,
+                                                                      Duration unanswered_duration,
+                                                                      bool is_last_hello) {
+  const bool is_fallback_due =
+      (is_last_hello && now >= supernode_udp_expiry_) ||
+      select_protocols(now, ServerKind::supernode, preferred_protocol_, unanswered_duration)
+              .size() > 1;
+  if (is_fallback_due && fallback_limiter_.try_consume(now, fallback_rate)) {
+    return both_protocols;
+  }
+  return select_protocols(now, ServerKind::supernode, preferred_protocol_, {});
+}
+
 void ProtocolSelector::handle_supernode_answer(TimePoint now, Protocol protocol) {
+  if (protocol != preferred_protocol_) {
+    fallback_limiter_ = {};
+  }
   if (protocol == Protocol::udp) {
     supernode_udp_expiry_ = now + supernode_udp_lifetime;
   }

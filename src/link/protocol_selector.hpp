@@ -4,6 +4,7 @@
 #include <span>
 
 #include "base/address.hpp"
+#include "base/rate_limiter.hpp"
 #include "base/rtt_estimator.hpp"
 #include "base/time.hpp"
 
@@ -27,6 +28,11 @@ class ProtocolSelector {
   std::span<const Protocol> select_protocols(TimePoint now, ServerKind server, Protocol protocol,
                                              Duration unanswered_duration) const;
 
+  /// The same for a hello within the SendBudget, which uses both protocols at a limited rate.
+  /// `is_last_hello` if the budget is unlikely to let its link send another.
+  std::span<const Protocol> select_budgeted_protocols(TimePoint now, Duration unanswered_duration,
+                                                      bool is_last_hello);
+
   void handle_supernode_answer(TimePoint now, Protocol protocol);
   /// Returns whether UDP is no longer known to work, for a link that last received at
   /// `receive_time`. Only a new handshake would then try TCP.
@@ -45,6 +51,7 @@ class ProtocolSelector {
   void handle_route_change() {
     supernode_udp_expiry_ = next_probe_time_ = TimePoint::min();
     has_replica_udp_ = false;
+    fallback_limiter_ = {};
   }
 
  private:
@@ -52,6 +59,7 @@ class ProtocolSelector {
   /// A firewall may treat replicas and supernodes differently, so UDP is confirmed for each apart.
   TimePoint supernode_udp_expiry_;
   TimePoint next_probe_time_ = TimePoint::min();
+  RateLimiter fallback_limiter_;
   bool has_replica_udp_ = false;
   Protocol preferred_protocol_ = Protocol::udp;
 };

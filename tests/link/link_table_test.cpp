@@ -349,6 +349,50 @@ TEST_F(LinkTest, SilentResponderDrawsNoTcpConnectionWhileUdpWorks) {
   }
 }
 
+struct SendBudgetTest : LinkTest {
+  /// Sends a request to a new silent address every 100 ms, for 20 s.
+  void send_unanswered_requests(Channel channel) {
+    capture_packets();
+    for (std::uint32_t ip = 100; ip < 300; ++ip) {
+      client.port.send_request(network.now, client.port.connect(network.now, {ip, 1}), channel, {},
+                               4s, {});
+      network.run_for(100ms);
+    }
+  }
+
+  std::ptrdiff_t count_packets(Protocol protocol) const {
+    return std::ranges::count(packets, protocol,
+                              [](const Packet& packet) { return packet.destination.protocol; });
+  }
+};
+
+TEST_F(SendBudgetTest, BoundsTheHellosAndTcpConnectionsOfAllDestinations) {
+  send_unanswered_requests(Channel::tunnel_server);
+  EXPECT_LE(count_packets(Protocol::udp), 10 + 3 * 20);
+  EXPECT_GE(count_packets(Protocol::udp), 3 * 20);
+  EXPECT_LE(count_packets(Protocol::tcp), 8);
+}
+
+TEST_F(SendBudgetTest, EmptyBudgetDelaysNoRequestOfACall) {
+  send_unanswered_requests(Channel::attachment_server);
+  server.emplace(*this, server_host, server_channel = Channel::relay_server);
+  const TimePoint start_time = network.now;
+  ASSERT_TRUE(exchange_request("reservation"));
+  EXPECT_EQ(network.now - start_time, 100ms);
+}
+
+TEST_F(SendBudgetTest, AnswersRefillIt) {
+  ASSERT_TRUE(exchange_request("text"));
+  send_unanswered_requests(Channel::attachment_server);
+  network.run_for(4s);
+  for (int index = 0; index < 10; ++index) {
+    ASSERT_TRUE(exchange_request("text"));
+  }
+  EXPECT_LE(client.table.get_send_budget().get_available_time(
+                SendBudget::connected_limits.burst_size - 1),
+            network.now);
+}
+
 TEST_F(LinkTest, FollowsTheInitiatorToANewAddress) {
   ASSERT_TRUE(exchange_request("before"));
   client_host.address = third_party_address;

@@ -1,4 +1,5 @@
 // The exchange of attach requests and responses with one supernode.
+#include "link/link_table.hpp"
 #include "peer/attachment/attachments.hpp"
 #include "protocol/attachment/protocol.hpp"
 
@@ -67,6 +68,73 @@ void Attachments::send_attach(TimePoint now, Attachment& entry) {
         update_attachments(now);
       },
       has_preview ? encode_preview(message.attach()) : Bytes());
+  if (!entry.is_confirmed()) {
+    entry.is_awaiting_cookie = context_.links.is_awaiting_cookie(entry.address);
+    entry.attach_time = now;
+  }
+}
+
+// The supernode is alive, and both ends now do their public-key work. Its response may take as long
+// as its cookie did, and an attempt elsewhere would meanwhile only repeat that work.
+void Attachments::handle_handshake(TimePoint now) {
+  for (Attachment& entry : entries_) {
+    if (entry.is_awaiting_cookie && !context_.links.is_awaiting_cookie(entry.address)) {
+      entry.is_awaiting_cookie = entry.is_overdue = false;
+      entry.timeout_count = 0;
+      entry.overdue_time =
+          now + std::max(get_liveness_timeout(now, entry), now - entry.attach_time);
+      deadline_ = std::min(deadline_, entry.overdue_time);
+    }
+  }
+  abandon_surplus_attempts(now);
+}
+
+// The attachments fell silent together, and one was only slow, so the others probably are too.
+// Returning to them needs no handshake, and callers still know them.
+void Attachments::handle_late_response(TimePoint now, const Address& address) {
+  const Attachment* responder = entries_.find_entry(address);
+  if (std::ranges::count(silent_attachments_, address) == 0 ||
+      (responder != nullptr && responder->is_confirmed())) {
+    return;
+  }
+  silent_request_count_ = 0;  // The client's own network was not the cause.
+  const overlay::AddressList previous = std::exchange(silent_attachments_, {});
+  for (const Address& supernode : previous) {
+    const Attachment* entry = entries_.find_entry(supernode);
+    if (entry != nullptr && !entry->is_confirmed() && entry->is_overdue) {
+      entries_.erase_entry(supernode);
+    } else if (entry != nullptr) {
+      continue;
+    }
+    if (entries_.count_entries(&Attachment::is_responding) < get_target_count() &&
+        try_free_entry(now)) {
+      entries_.add_entry(
+          {.address = supernode,
+           .is_primary_requested = supernode == previous.front() && entries_.needs_primary(),
+           .keepalive_time = now});
+    }
+  }
+  abandon_surplus_attempts(now);
+  update_attachments(now);
+}
+
+// A pool that was paused answers all attempts at once.
+void Attachments::abandon_surplus_attempts(TimePoint now) {
+  if (entries_.needs_primary() && entries_.count_entries(&Attachment::is_healthy) > 0) {
+    return;
+  }
+  if (entries_.count_entries(&Attachment::is_responding) < get_target_count()) {
+    return;
+  }
+  for (Attachment& entry : entries_) {
+    // An attachment of the location hint spares the directory an update.
+    const bool is_needed =
+        !is_silent_ && std::ranges::count(entries_.location_hint, entry.address) > 0;
+    if (entry.is_overdue && !is_needed && std::exchange(entry.is_awaiting_cookie, false)) {
+      context_.links.expire_queued_transmissions(now, entry.address,
+                                                 link::Channel::attachment_client);
+    }
+  }
 }
 
 void Attachments::fill_request(TimePoint now, const Attachment& entry,
@@ -135,6 +203,7 @@ void Attachments::handle_result(TimePoint now, const Address& address, std::uint
     return;
   }
   entry->request_number = 0;
+  entry->is_awaiting_cookie = false;
   entry->timeout_count = 0;
   entry->overdue_time = no_deadline;
   if (!payload && !entry->is_overdue) {
@@ -169,6 +238,7 @@ void Attachments::handle_result(TimePoint now, const Address& address, std::uint
     if (is_silent_ && response->referrals_size() > 0 &&
         std::ranges::count(cache_.get_candidates(), address) > 0) {
       next_search_time_ = now;
+      is_candidate_next_ = false;
     }
     handle_loss(now, *entry,
                 std::clamp<Duration>(response->retry_after_ms() * 1ms, retry_after_min,
@@ -215,7 +285,7 @@ void Attachments::handle_admission(TimePoint now, Attachment& entry,
   entry.has_primary_slot = response.has_primary_slot() && is_primary == entry.is_primary_requested;
   entry.id = response.attachment_id();
   entry.is_primary = entry.is_primary_requested = is_primary;
-  entry.is_overdue = entry.is_suspected = false;
+  entry.is_overdue = entry.is_suspected = entry.is_candidate = false;
   if (response.should_leave() && !entry.is_asked_to_leave) {
     directory_fallback_.count_failed_attachment();
   }

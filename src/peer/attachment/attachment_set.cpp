@@ -44,8 +44,9 @@ overlay::AddressList AttachmentSet::get_confirmed_addresses() const {
 }
 
 bool AttachmentSet::is_usable(const Attachment& entry) const {
-  return !entry.is_leaving() && (!entry.is_overdue || (entry.is_confirmed() &&
-                                                       count_entries(&Attachment::is_healthy) > 0));
+  return !entry.is_leaving() && !entry.is_candidate &&
+         (!entry.is_overdue ||
+          (entry.is_confirmed() && count_entries(&Attachment::is_healthy) > 0));
 }
 
 std::size_t AttachmentSet::count_usable_entries() const {

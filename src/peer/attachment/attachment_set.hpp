@@ -25,6 +25,10 @@ struct Attachment {
   std::uint8_t timeout_count = 0;
   /// The supernode is probably dead, and the client acts without waiting for the request to fail.
   bool is_overdue = false;
+  /// An attempt at a candidate, which most likely refuses it.
+  bool is_candidate = false;
+  /// The open request waits for the first answer of a handshake.
+  bool is_awaiting_cookie = false;
   /// Another supernode has found this one unresponsive.
   bool is_suspected = false;
   bool is_asked_to_leave = false;
@@ -37,6 +41,7 @@ struct Attachment {
   /// known to have lost its state since.
   bool holds_notices = false;
   std::uint8_t failed_check_count = 0;
+  /// Until the admission, when the open request was made.
   TimePoint attach_time;
   /// When timeout_count next rises, unless is_overdue.
   TimePoint overdue_time = no_deadline;
@@ -47,6 +52,10 @@ struct Attachment {
   /// It is kept only until there is a replacement.
   bool is_leaving() const { return is_asked_to_leave || is_dropping_traffic; }
   bool is_healthy() const { return is_confirmed() && !is_overdue && !is_leaving(); }
+  /// It is healthy, or an attempt at a supernode that has a link and is not overdue.
+  bool is_responding() const {
+    return !is_awaiting_cookie && !is_overdue && !is_leaving() && !is_candidate;
+  }
   bool is_connecting() const { return !is_confirmed() && !is_overdue; }
 };
 

@@ -2,6 +2,7 @@
 #include "peer/attachment/attachments.hpp"
 
 #include "base/backoff.hpp"
+#include "link/link_table.hpp"
 #include "protocol/attachment/protocol.hpp"
 
 namespace cedarline::peer {
@@ -58,6 +59,7 @@ Attachments::Attachments(overlay::Context& context, overlay::DirectoryService& d
                             cache_.add_supernodes(now, supernodes);
                             if (!supernodes.empty()) {
                               search_attempt_count_ = 0;
+                              is_candidate_next_ = false;
                               next_search_time_ = now;
                             }
                             update_attachments(now);
@@ -109,6 +111,7 @@ void Attachments::handle_activation(TimePoint now, const Address& supernode) {
   cache_.erase_candidate(supernode);
   cache_.erase_deferral(supernode);  // It may have refused the client a moment ago.
   cache_.add_supernodes(now, {&supernode, 1});
+  is_candidate_next_ = false;
   search_attempt_count_ = 0;
   next_search_time_ = now;
   probe_attachments(now);
@@ -149,6 +152,7 @@ void Attachments::end_session(TimePoint now, bool is_signing_out) {
     entries_.erase_entry(address);
   }
   cold_standby_.clear_registration(now);
+  silent_attachments_.clear();
   is_active_ = false;
   deadline_ = no_deadline;
   publish_attachments(now);
@@ -262,6 +266,10 @@ void Attachments::update_attachments(TimePoint now) {
   while (const Attachment* surplus = entries_.select_surplus(now, get_target_count(), published_)) {
     leave_supernode(now, *surplus);
   }
+  // The two searches take turns at the SendBudget.
+  if (is_candidate_next_) {
+    search_candidates(now);
+  }
   deadline_ =
       std::min({deadline_, search_supernodes(now), search_candidates(now), ping_attachments(now)});
   for (Attachment& entry : entries_) {
@@ -319,6 +327,7 @@ void Attachments::update_silence(TimePoint now) {
     shortage_time_ = has_primary_ ? no_deadline : shortage_time_;
   } else if (entries_.count_entries(is_silent) > 1 && !std::exchange(is_silent_, true)) {
     shortage_time_ = silence_time_ = now;
+    silent_attachments_ = published_;
   } else if (shortage_time_ == no_deadline &&
              entries_.count_entries(&Attachment::is_asked_to_leave) > 0) {
     shortage_time_ = now + drain_shortage_delay;
@@ -437,6 +446,7 @@ void Attachments::handle_reconnection(TimePoint now) {
   // Open attempts would take the hinted supernodes' entries, or wait for a late retransmission.
   for (const Address& address : entries_.get_addresses()) {
     if (!entries_.find_entry(address)->is_confirmed()) {
+      context_.links.expire_queued_transmissions(now, address, link::Channel::attachment_client);
       entries_.erase_entry(address);
     }
   }
@@ -486,7 +496,8 @@ TimePoint Attachments::search_supernodes(TimePoint now) {
       break;
     }
     const AttachmentSet::Addresses held = entries_.get_addresses();
-    const TimePoint search_time = std::max(next_search_time_, cache_.get_next_retry_time(held));
+    const TimePoint search_time =
+        std::max({next_search_time_, cache_.get_next_retry_time(held), get_budget_time()});
     if (search_time > now) {
       return search_time;
     }
@@ -504,6 +515,7 @@ TimePoint Attachments::search_supernodes(TimePoint now) {
     entries_.add_entry(
         {.address = *address, .is_primary_requested = is_for_primary, .keepalive_time = now});
     next_search_time_ = now + draw_search_delay();
+    is_candidate_next_ = true;
   }
   return no_deadline;
 }
@@ -519,6 +531,8 @@ bool Attachments::try_free_entry(TimePoint now) {
   if (attempt == entries_.end() || !is_silent_) {
     return false;
   }
+  context_.links.expire_queued_transmissions(now, attempt->address,
+                                             link::Channel::attachment_client);
   remove_entry(now, attempt->address, attachment::request_timeout);
   return true;
 }
@@ -534,14 +548,15 @@ TimePoint Attachments::search_candidates(TimePoint now) {
       cache_.get_candidates().empty() || !context_.config.policy.ticket_reattach) {
     return no_deadline;
   }
-  if (now >= candidate_attempt_time_) {
+  if (now >= std::max(candidate_attempt_time_, get_budget_time())) {
     const AttachmentSet::Addresses held = entries_.get_addresses();
     const std::optional<Address> standby = cold_standby_.get_address();
     if (const auto candidate =
             candidate_attempt_count_ == 0 && standby && std::ranges::count(held, *standby) == 0
                 ? standby
                 : cache_.select_candidate(held)) {
-      entries_.add_entry({.address = *candidate, .keepalive_time = now});
+      entries_.add_entry({.address = *candidate, .is_candidate = true, .keepalive_time = now});
+      is_candidate_next_ = false;
     }
     // The first may have failed with the pool, or be unaware of the failure.
     candidate_attempt_time_ =
@@ -552,7 +567,14 @@ TimePoint Attachments::search_candidates(TimePoint now) {
                         candidate_attempt_count_ / int{SupernodeCache::candidates_max}, 0.5);
     candidate_attempt_count_ += candidate_attempt_count_ < UINT8_MAX ? 1 : 0;
   }
-  return candidate_attempt_time_;
+  return std::max(candidate_attempt_time_, get_budget_time());
+}
+
+// An attempt whose hello the budget withholds would become overdue without having been made.
+TimePoint Attachments::get_budget_time() const {
+  const std::size_t unsent_count = entries_.count_entries(
+      [](const Attachment& entry) { return !entry.is_confirmed() && entry.request_number == 0; });
+  return context_.links.get_send_budget().get_available_time(static_cast<int>(unsent_count));
 }
 
 Duration Attachments::draw_search_delay() {

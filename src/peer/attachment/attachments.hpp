@@ -63,6 +63,8 @@ class Attachments final : public overlay::Component,
  private:
   void handle_message(TimePoint now, const link::Message& message) override;
   void handle_unknown_link(TimePoint now, const Address& address) override;
+  void handle_handshake(TimePoint now) override;
+  void handle_late_response(TimePoint now, const Address& address) override;
   void handle_activation(TimePoint now, const Address& supernode);
   void start_session(TimePoint now);
   void end_session(TimePoint now, bool is_signing_out);
@@ -79,6 +81,9 @@ class Attachments final : public overlay::Component,
   TimePoint search_candidates(TimePoint now);
   /// Returns whether the set has room, if need be without an attempt that is overdue.
   bool try_free_entry(TimePoint now);
+  void abandon_surplus_attempts(TimePoint now);
+  /// Returns from when the SendBudget allows another attempt.
+  TimePoint get_budget_time() const;
   Duration draw_search_delay();
   std::optional<Address> select_resume_supernode(TimePoint now);
   void publish_attachments(TimePoint now);
@@ -112,6 +117,8 @@ class Attachments final : public overlay::Component,
   DirectoryFallback directory_fallback_;
   ColdStandby cold_standby_{context_, port_, cache_};
   overlay::AddressList published_;
+  /// `published_` when is_silent_ was last set, until one of them answers late.
+  overlay::AddressList silent_attachments_;
   TimePoint deadline_ = no_deadline;
   KeepaliveSchedule keepalives_;
   TimePoint next_search_time_;
@@ -140,6 +147,7 @@ class Attachments final : public overlay::Component,
   std::uint8_t candidate_attempt_count_ = 0;
   /// Set while a lost primary has no replacement.
   TimePoint shortage_time_ = no_deadline;
+  bool is_candidate_next_ = false;
   bool is_active_ = false;
   bool is_invisible_ = false;
   bool has_primary_ = false;
