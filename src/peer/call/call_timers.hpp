@@ -50,12 +50,11 @@ class RetryTimer {
   }
   void record_answer() { unanswered_count_ = 0; }
 
-  /// The interval doubles after each `copy_count` copies.
-  TimePoint get_retry_time(Duration initial_interval, int copy_count = copies_per_interval) const {
+  TimePoint get_retry_time(Duration initial_interval) const {
     constexpr Duration interval_max = 1s;
     return send_time_ +
            Backoff{initial_interval, std::max(initial_interval, interval_max)}.get_limit(
-               unanswered_count_ / copy_count);
+               unanswered_count_ / copies_per_interval);
   }
   int get_unanswered_count() const { return unanswered_count_; }
   bool is_unanswered() const { return unanswered_count_ > 0; }

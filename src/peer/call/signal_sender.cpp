@@ -14,9 +14,6 @@ constexpr Duration held_signal_interval = call::signal_hold_duration * 3 / 5;
 constexpr Duration standby_delay = 20ms;
 /// Beyond it, a retransmission would make the ring late.
 constexpr Duration hedged_rtt_min = 500ms;
-/// A signal has up to three routes, and its interval allows for the reply, so one that is
-/// unanswered twice more likely waits in a queue than is lost.
-constexpr int signals_per_interval = 2;
 constexpr std::uint16_t system_port_max = 1023;
 /// Signals to addresses that the other end has named, and that have never answered. It bounds what
 /// that end can aim at a third party.
@@ -99,8 +96,7 @@ TimePoint SignalSender::get_send_deadline(const Route& route, Duration interval_
   // A distant caller has no time for that, and the hint may name only one live supernode.
   const bool is_hedge = route.timer.get_unanswered_count() == 1 && rtt.get_rtt() > hedged_rtt_min;
   return route.timer.get_retry_time(
-      std::max(is_hedge ? Duration(hedge_interval_min) : interval, interval_min),
-      signals_per_interval);
+      std::max(is_hedge ? Duration(hedge_interval_min) : interval, interval_min));
 }
 
 void SignalSender::send_signal(Schedule& schedule, Duration interval_min,
