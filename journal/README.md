@@ -33,6 +33,9 @@ code of its time, and names commits. All testers and reviewers in it are models.
 - [rolled-back-privacy](decisions/rolled-back-privacy.md): How a rolled-back device stays invisible, and keeps removed contacts out.
 - [rosters](decisions/rosters.md): How the directory keeps rosters, and what takeovers pay.
 - [short-leases](decisions/short-leases.md): A larger quorum after 7 minutes, so that lost witnesses block sign-ins no longer.
+- [slow-log-copies](decisions/slow-log-copies.md): The copies of a request share one command of a slow log.
+- [former-attachments](decisions/former-attachments.md): Invites wait where a restarting callee will attach.
+- [deferred-confirmations](decisions/deferred-confirmations.md): A supernode's budget for confirmations that nothing waits for.
 - [roster-records](decisions/roster-records.md): What a restored directory knows of earlier rosters.
 - [calls-without-directory](decisions/calls-without-directory.md): How supernodes and callees are found while the directory is away.
 

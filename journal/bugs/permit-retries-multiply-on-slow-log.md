@@ -4,7 +4,7 @@
 
 **Cause.** A client could not tell a slow commit from a loss. `PermitRenewer::ask_directory` started a request every 0.4 s, each was retransmitted to the next replica up to seven times, and every copy became a command. Validations, role reports and writes had the same copies.
 
-**Fix.** A replica with a slow log says that it has the request, and shares one command among its copies. The client then stays with that replica, and a ring asks once a second.
+**Fix.** A replica with a slow log says that it has the request, and shares one command among its copies. The client then stays with that replica, and a ring asks once a second. [The decision](../decisions/slow-log-copies.md) has the options and figures.
 
 **Cost.** Up to 11 bytes of padding for each request that becomes a command. On a slow log, a client no longer finds a faster replica by its retransmissions.
 

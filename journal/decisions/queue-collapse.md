@@ -47,3 +47,14 @@ Limiting all setup datagrams to half of the traffic did not end loop 2. Dropping
 
 **Left.** After a sudden slowdown there are still 2 to 6 s with few calls, and the collapse remains near 1% of a core for 600 clients. No test runs the whole loop, and it was not
 provoked at the benchmark's full size. One run of a variant without A failed 76% of its calls from the start, beside a build; its output was not kept.
+
+## Fewer copies of a signal
+
+"Double the interval of a call signal after two copies, not four" cut an unanswered dial from 12 invites for each supernode to at most 8, at round trips of 20 ms. It was reverted, because it failed more calls when the whole pool is lost.
+
+| Failed calls with 5,000 clients, seeds 1 to 3 | Four copies | Two |
+|---|---|---|
+| `pool-loss`, of about 1,000 | 3, 3, 6 | 3, 3, 1 |
+| `total-pool-loss`, of about 830 | 6, 3, 6 | 10, 5, 7 |
+
+These counts are small, but so is the gain: by count, a supernode whose 200 clients each dial twice an hour gets 4 invites a second even if it answers none. Signals go to supernodes without a link, so they share no budget with link requests.
