@@ -58,7 +58,7 @@ one still found eight bugs, of which these three were fixed last: [a missed noti
 Seen once, or only read:
 
 - Six replicas up to 980 ms apart were still down 165 s after repeated restarts.
-- In simulations by an outside generator, 3 of 10 seeds broke a promise: a late reply and a late end of a session, both on supernodes with at most 1% of a core, and a stranger's ring at an invisible user.
+- In simulations by an outside generator, 3 of 10 seeds broke a promise: a late reply and a late end of a session, both on supernodes with at most 1% of a core, and a stranger's ring at an invisible user. That was probably [a ring during the setup](bugs/invisible-during-setup-rings-for-stranger.md), since fixed; the seed was not rerun.
 - A failed write of the roster record is not repeated. After `--witness-leases none`, a second `restore` may skip a wait. Shards never merge.
 - A token without `iat` is refused for a day after a `restore`. Peers that return to 0.3 exit, which can block takeovers.
 - A switch of users can hold back `ringing` and the replies of call controls for 4.5 s.
