@@ -67,6 +67,15 @@ A client that can receive but not send now notices that at its next keepalive, w
 
 These runs last 40 or 60 s, so their rates of failure are not those of the whole scenarios.
 
+| With the day's other changes; 4,000 clients, three seeds | Before | After |
+|---|---|---|
+| `flash-storm`: failed calls of about 460 | 3, 0, 0 | 2, 0, 2 |
+| The same: worst presence lag | 43, 48, 43 s | 49, 47, 50 s |
+| `shared-patch`: failed calls of about 900 | 0, 0, 0 | 0, 0, 0 |
+| The same: worst presence lag | 23, 31, 24 s | 28, 28, 23 s |
+
+The rise of the worst lag in `flash-storm` was not traced. "Before" is b96afe5d throughout.
+
 ## What stands in the way
 
 | Term | Datagrams a second | Fixed by |
