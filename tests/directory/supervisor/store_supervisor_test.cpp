@@ -110,7 +110,7 @@ TEST(SlowStoreTest, DownloadStartsSoonAfterTheLogIsTrimmedPastIt) {
   ASSERT_TRUE(tier.run_until_serving(1min));
   Machine& machine = tier.machines[0];
   // One slow entry makes the next batch a long one.
-  machine.apply_duration = 150s;
+  machine.apply_duration = 60s;
   tier.run_for(1s);
   machine.apply_duration = 500ms;
   const auto is_overtaken = [&] {
