@@ -8,6 +8,7 @@
 #include <fmt/format.h>
 
 #include "directory/disk/checksum.hpp"
+#include "directory/etcd/append_limit.hpp"
 #include "directory/etcd/damaged_log_error.hpp"
 #include "directory/etcd/log_record.hpp"
 #include "directory/etcd/peer_url.hpp"
@@ -89,7 +90,8 @@ class Client final : public MemberClient {
   }
 
   void append_entry(ByteView entry) override {
-    if (pending_append_count_ >= pending_appends_max || log_size_ > log_size_max) {
+    if (pending_append_count_ >= pending_appends_max ||
+        !has_room_for_entry(log_size_, entry.size())) {
       return;
     }
     ++pending_append_count_;

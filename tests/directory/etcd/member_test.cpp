@@ -6,11 +6,13 @@
 #include <gtest/gtest.h>
 
 #include "directory/disk/checksum.hpp"
+#include "directory/etcd/append_limit.hpp"
 #include "directory/etcd/log_reader.hpp"
 #include "directory/etcd/peer_url.hpp"
 #include "directory/etcd/seed.hpp"
 #include "directory/etcd/wal.hpp"
 #include "directory/replica/certificates.hpp"
+#include "directory/store/digest_entry.hpp"
 #include "runtime/files.hpp"
 #include "support/temporary_directory.hpp"
 
@@ -274,6 +276,14 @@ TEST_F(EtcdMemberTest, CorruptSeedIsNotRestored) {
   std::fstream(root / "seed").seekp(9000).put('#');
   EXPECT_THROW(restore_seed(host, root / "seed", root / "restored", 1, {&address, 1}),
                DamagedLogError);
+}
+
+TEST(AppendLimitTest, FullLogTakesOnlyDigestEntriesAndStaysBelowTheQuota) {
+  const std::size_t digest_entry_size = encode_digest_entry({}).size();
+  EXPECT_TRUE(has_room_for_entry(log_size_max, 1000));
+  EXPECT_FALSE(has_room_for_entry(log_size_max + 1, 1000));
+  EXPECT_TRUE(has_room_for_entry(log_size_max + 1, digest_entry_size));
+  EXPECT_FALSE(has_room_for_entry(quota_size - log_size_max / 4, digest_entry_size));
 }
 
 TEST(LogRecordTest, ReadsBothFormatsOfAnEntry) {
