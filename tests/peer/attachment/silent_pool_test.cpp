@@ -44,14 +44,12 @@ struct SilentPoolTest : testing::Test, test::AttachmentNetwork {
 TEST_F(SilentPoolTest, ClientSendsAtMost4DatagramsASecondInASilenceOf10Seconds) {
   start_silence(network.now + 10s, /*is_lost=*/true);
   network.run_for(10s);
-  RecordProperty("datagrams", datagram_count);
   EXPECT_LE(datagram_count, 4 * 10 * client_count);
 }
 
 TEST_F(SilentPoolTest, ClientSendsAtMost3DatagramsASecondInALongSilenceAndThenAttachesAgain) {
   start_silence(network.now + 1min, /*is_lost=*/true);
   network.run_for(1min);
-  RecordProperty("datagrams", datagram_count);
   EXPECT_LE(datagram_count, 3 * 60 * client_count);
   network.run_for(5s);
   EXPECT_EQ(count_peers_without_primary(), 0);
@@ -60,7 +58,6 @@ TEST_F(SilentPoolTest, ClientSendsAtMost3DatagramsASecondInALongSilenceAndThenAt
 TEST_F(SilentPoolTest, PauseOfThePoolCostsAClientAtMost3Handshakes) {
   start_silence(network.now + 10s, /*is_lost=*/false);
   network.run_for(13s);
-  RecordProperty("handshakes", std::ssize(opened_links));
   EXPECT_LE(std::ssize(opened_links), 3 * client_count);
   EXPECT_EQ(count_peers_without_primary(), 0);
 }
