@@ -113,6 +113,7 @@ code of its time, and names commits. All testers and reviewers in it are models.
 - [signed-history](decisions/signed-history.md): Clients carry a signed history to stale replicas.
 - [log-integrity](decisions/log-integrity.md): Replicas read and verify etcd's files themselves.
 - [store-integrity](decisions/store-integrity.md): The state digest and the scrub.
+- [lasting-rebuild](decisions/lasting-rebuild.md): A download keeps its files and its source, so that the log cannot outrun it.
 - [certified-stores](decisions/certified-stores.md): The log certifies each store's digest.
 - [page-checksums](decisions/page-checksums.md): Page checksums in table files, against stale disk blocks.
 - [interrupted-commands](decisions/interrupted-commands.md): Killing the operator's commands at every system call.

@@ -85,7 +85,7 @@ shared 32 cores with seven other workloads, at a load of 50 to 290, so real-time
 | [Supernode standing](decisions/supernode-standing.md) | The security rows are only narrowed. The eviction rule has no model |
 | [Low rate](decisions/low-rate.md) | Slow ends can still drop a call after a pool loss: `split-group-presence` did with seed 2 |
 | [Full size](results/full-size.md) | No valid run. The last failed 0.08% of the calls between devices with a session, and preceded some changes of the protocol. The flash storm that did not recover was not repeated |
-| [30M](../docs/scale.md) | One presence group meets its bounds, and witnesses miss theirs. [The directory](decisions/large-directory.md) granted 98.9% of 30M resumes in 10 minutes, with 110M short accounts. [A rebuild can repeat for good](bugs/rebuild-outlasts-the-log.md) at the target's size |
+| [30M](../docs/scale.md) | One presence group meets its bounds, and witnesses miss theirs. [The directory](decisions/large-directory.md) granted 98.9% of 30M resumes in 10 minutes, with 110M short accounts. [The new rebuild](decisions/lasting-rebuild.md) has not run at that size |
 
 The `migration` module [lacks](decisions/migration.md) disks without a network id, old log entries and key files. A clean build takes [93% of the CPU time of 0.2](results/versions-side-by-side.md), against a goal of 60%.
 

@@ -12,7 +12,7 @@ claims of stores that had confirmed nothing, and the download deleted the older 
 
 - While a store is unconfirmed, or contradicted since its last confirmation, the log is kept for an absent replica up to
   2 GiB, whatever `log_retention_mib` says. The limit of 200,000 entries stays, because a
-  [longer catch-up is quadratic](suspected-membership-bugs.md).
+  [longer catch-up was quadratic](quadratic-catch-up.md).
 - An intact store that such a source replaces moves to `replaced-N`.
 - If two confirmed stores have come to differ while they ran, a copy of either is
   [marked](differing-store-spreads-by-checkpoint.md), so it outvotes neither. This case was only reasoned: I could not make

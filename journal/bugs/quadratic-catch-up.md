@@ -8,6 +8,8 @@ it reads the whole backlog again, under the lock that writes need. A replica tha
 **Fix.** A watch ends when it is more than 500 revisions behind. For N missing revisions, the follower copies etcd's database to `scratch/` once N²/2 exceeds
 the file's size in bytes, and reads the copy in one pass, with each record's checksum. After any failure, or without room, it uses the API, which alone decides that a log is damaged.
 
+**Gain.** A replica that had missed 190,000 entries (74 MiB) was in `applying the log` for 74, 104 and 70 s before, and for 4.4, 7.4 and 5.7 s after. The machine was busy with other work.
+
 | Other option | Verdict |
 |---|---|
 | Spread the entries over many keys | Not built. It changes the stored format, and only divides the time |

@@ -22,8 +22,8 @@ The log is the history of one key, and etcd finds a revision by a linear search 
 that rate, with a larger `log_retention_mib`, a replica would read more slowly than new entries arrive.
 
 The leader now keeps at most 200,000 entries for an absent replica, which otherwise downloads a checkpoint.
-`RetainsALimitedEntryCountForAnAbsentReplica` failed before that. The read itself is still quadratic, and the entries
-that accumulate during a download have no such limit.
+`RetainsALimitedEntryCountForAnAbsentReplica` failed before that. Since then, a download has the same limit,
+and the read [is linear](quadratic-catch-up.md).
 
 ## Replacing the machine of a single replica leaves it waiting
 

@@ -73,7 +73,7 @@ The supernodes acknowledged 87.3M notices, 2.9 for each resume, and answered 6.7
 | 827 | Has the second checkpoint | |
 | 852 | Serves, after **552 s** | |
 
-This is [an open bug](../bugs/rebuild-outlasts-the-log.md). One attempt took 274 s, nearly all of it without load.
+This was [a bug](../bugs/rebuild-outlasts-the-log.md). One attempt took 274 s, nearly all of it without load.
 
 ## Extrapolated, not measured
 
