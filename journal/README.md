@@ -61,6 +61,7 @@ code of its time, and names commits. All testers and reviewers in it are models.
 - [total-loss](decisions/total-loss.md): How a client notices that all its attachments are dead.
 - [cold-standby](decisions/cold-standby.md): A dormant registration at a candidate covers the loss of the whole pool.
 - [promotion-rate](decisions/promotion-rate.md): How a candidate chooses its probability of promotion.
+- [replacement-budget](decisions/replacement-budget.md): One budget for the promotions that rest on timeouts.
 - [supernode-congestion](decisions/supernode-congestion.md): A congested supernode must keep its clients.
 - [supernode-standing](decisions/supernode-standing.md): The directory lists supernodes by others' evidence, not by their claims.
 - [idle-datagrams](decisions/idle-datagrams.md): What an idle client's datagrams are for, and heartbeats in place of pings.
