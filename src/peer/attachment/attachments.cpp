@@ -203,11 +203,6 @@ void Attachments::handle_unknown_link(TimePoint now, const Address& address) {
 
 void Attachments::report_missing_relay(TimePoint now) {
   if (is_active_) {
-    // The call has noticed a silence that the client's own timers notice up to 1.5 s later.
-    if (probe_limiter_.try_consume(now, probe_rate)) {
-      probe_attachments(now);
-      deadline_ = now;
-    }
     directory_fallback_.expedite_fetch(now);
     deadline_ = std::min(deadline_, directory_fallback_.poll_timeout());
   }
