@@ -357,9 +357,9 @@ TimePoint Attachments::ping_attachments(TimePoint now) {
     return no_deadline;
   }
   const bool awaits_heartbeat =
-      false;
+      !has_fast_detection_ && keepalives_.sends_heartbeats(target->address);
   if (!awaits_heartbeat && ping_time_ <= receive_time) {
-    const Duration interval = fast_ping_interval;
+    const Duration interval = has_fast_detection_ ? fast_ping_interval : ping_interval;
     if (now < receive_time + interval) {
       return receive_time + interval;
     }
