@@ -14,7 +14,18 @@ One run with the changes of the election alone, on a busy machine. The core had 
 | Failed calls from 60 s after the pause | 96% | 0 of 102, in 30 s | Under 1% |
 | Saturated after the pause | 150 s | **55 s** | 30 s |
 
-In those 55 s the supernodes took 70 to 90% of the core, and most clients waited 30 s to attach again. Two more runs, one with a kill, failed their calls before the trigger because the machine was overloaded.
-They show only the pool: 30 to 30 after the pause, and 29 to 37 after the kill.
+In those 55 s the supernodes took 70 to 90% of the core.
+
+**It is not fixed for a core without idle time.** Four more runs shared the machine with a load of 70 to 150 on 32 cores, and the hypervisor had taken 13% of that core since the boot. Three failed their calls before the trigger.
+
+| Trigger | Clients' retransmission budget | Before the trigger | Pool | Calls |
+|---|---|---|---|---|
+| Pause | Yes | 2 of 59 calls failed | **30 to 70** | **Still failing at the end, 90 s later** |
+| Pause | Yes | Overloaded | 30 to 33 | Succeed after 70 s |
+| Pause | No | Overloaded | 30 to 30 | Still failing at the end |
+| Kill | No | Overloaded | 29 to 37 | Succeed after 70 s |
+
+In the first, the processes got only 66 to 90% of the core for most of the minute after the pause, and the shards 10 to 25%. The growth began 30 s after the pause, when the candidates trusted their timeouts again. Its size fits the budget of 1.5 replacements
+for each supernode, but it was not traced.
 
 **Test.** `PromotionBudgetTest.PauseOfAllEligiblePeersGrowsThePoolByAtMostHalf`. Without the fix its pool grows from 15 to 65.
