@@ -49,6 +49,7 @@ code of its time, and names commits. All testers and reviewers in it are models.
 - [path-quality](decisions/path-quality.md): Leaving bad paths, and surviving the loss of both relays.
 - [relay-admission](decisions/relay-admission.md): Relay admission when the pool is short of uplink.
 - [low-rate](decisions/low-rate.md): A call without bandwidth sends smaller frames, six to a packet.
+- [send-budget](decisions/send-budget.md): One token bucket, which answers refill, bounds a client's hellos and link requests.
 - [queue-collapse](decisions/queue-collapse.md): Why relayed call setup collapsed on supernodes short of CPU time, and what narrows that.
 - [voice](decisions/voice.md): Opus at a constant size, without forward error correction.
 - [echo-cancellation](decisions/echo-cancellation.md): PCM frames, and WebRTC's echo canceller instead of SpeexDSP's.

@@ -17,7 +17,18 @@ On the test's seed only two candidates had promoted themselves after 7 s, and a 
 
 ## Why it is open
 
-A reliable pass needs about 0.3%. No change was tried.
+A reliable pass needs about 0.3%. Two changes were tried on the test's eight seeds, and reverted. A change of the random stream alone moves the sum by about ten calls.
+
+| Version | Failed calls, of about 1,610 | Worst seed |
+|---|---|---|
+| The parent of [the send budget](../decisions/send-budget.md) | 20, 1.24% | 4 |
+| With the budget | 25, 1.55% | 6 |
+| "Try probing the attachments when a call finds no relay" | 21, 1.30% | 6 |
+| "Try pinging every 200 ms at every client" | 17, 1.05% | 5 |
+
+The second makes every client notice the loss as early as a cold standby does, at a cost that no product could pay, and still misses the bound. So detection is not the main obstacle.
+With the budget, the first replacement served 0.8 to 1.2 s after the first death on seven seeds. Most failed calls were ringing then, and were answered within 2 s of that death.
+Their ends attached after 1.3 to 3.5 s, and the answer allows 1 s. Such a call needs a relay that is reserved outside the pool before it fails. That was not built.
 
 ## Tests
 
