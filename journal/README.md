@@ -44,6 +44,7 @@ code of its time, and names commits. All testers and reviewers in it are models.
 - [call-setup](decisions/call-setup.md): Invites are plain datagrams.
 - [call-round-trips](decisions/call-round-trips.md): When to ring at long round trips.
 - [ring-latency](decisions/ring-latency.md): Shortening the time to the ring, and distant calls.
+- [call-cpu](decisions/call-cpu.md): The servers' CPU time for a call, and the answer check.
 - [call-datagrams](decisions/call-datagrams.md): Cutting the datagrams that a ringing call sends to servers.
 - [media-paths](decisions/media-paths.md): The receiver chooses the path, and each end owns one relay.
 - [path-quality](decisions/path-quality.md): Leaving bad paths, and surviving the loss of both relays.
@@ -171,6 +172,7 @@ The current figures are in the manual: [storms](../docs/storms.md) and [performa
 - [results-0.1](results/results-0.1.md): Every measurement of 0.1.
 - [baseline](results/baseline.md): The first build that passed the baseline storm.
 - [peer-benchmark](results/peer-benchmark.md): The comparison with Kamailio and coturn.
+- [cost-of-checks](results/cost-of-checks.md): What the library's assertions and further lookups cost.
 - [cost-of-fixes](results/cost-of-fixes.md): What the fixes of 0.2 cost in CPU time.
 - [directory-performance](results/directory-performance.md): The directory's cost, threads and size.
 - [directory-latency](results/directory-latency.md): The latency of a sign-in.
