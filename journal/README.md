@@ -113,6 +113,7 @@ code of its time, and names commits. All testers and reviewers in it are models.
 - [slow-disks](decisions/slow-disks.md): Restarts on slow disks.
 - [histories](decisions/histories.md): History numbers decide when a replica may give up its data.
 - [sign-in-waves](decisions/sign-in-waves.md): The load at the directory's return, and fences on retired rosters.
+- [login-waves](decisions/login-waves.md): The password sign-ins of a power cut, and what each costs every replica.
 - [signed-history](decisions/signed-history.md): Clients carry a signed history to stale replicas.
 - [log-integrity](decisions/log-integrity.md): Replicas read and verify etcd's files themselves.
 - [store-integrity](decisions/store-integrity.md): The state digest and the scrub.
