@@ -130,8 +130,9 @@ struct Peer::Components final : overlay::Listener,
   }
 
   void handle_reply(CommandId id, const Reply& reply) override {
-    // A command that has waited for a retry of the sign-in may be due before that attempt is.
-    if (!open_sign_in) {
+    // A command that has waited for a retry of the sign-in may be due before that attempt is. That
+    // includes a later sign_in: only its success has writes of its own.
+    if (!open_sign_in || (open_sign_in == id && reply.error)) {
       output.flush_output();
     }
     if (output.is_buffering()) {

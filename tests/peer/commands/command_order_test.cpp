@@ -62,6 +62,27 @@ TEST_F(CommandOrderTest, CommandWaitsForTheRetriesOfASignIn) {
   EXPECT_EQ(get_account("bob").display_name, "Bob");
 }
 
+// The queued sign_in starts when the write before it expires, which may be during the writes of
+// that grant.
+TEST(CommandOrder, QueuedSignInDoesNotWaitForTheWritesOfAnEarlierOneThatRetries) {
+  for (Duration outage_duration = 0s; outage_duration < 4s; outage_duration += 250ms) {
+    CommandWorld world;
+    WholePeer& device = world.add_peer();
+    world.cut_off_peer(device);
+    ASSERT_EQ(get_outcome(device.run_command(CommandWorld::make_sign_in("ann"))),
+              ErrorCode::unavailable);
+    device.write_duration = 1500ms;
+    const TimePoint command_time = world.network.now;
+    device.submit_command(CommandWorld::make_update("Ann"));
+    const CommandId id = device.submit_command(CommandWorld::make_sign_in("bob"));
+    world.network.run_for(outage_duration);
+    world.network.filter = nullptr;
+    world.network.run_for(20s);
+    EXPECT_LE(to_seconds(device.reply_times.at(id) - command_time), to_seconds(reply_deadline))
+        << to_seconds(outage_duration);
+  }
+}
+
 TEST_F(CommandOrderTest, SignInIsNotRefusedAsOlderThanTheOneGivenJustBeforeIt) {
   WholePeer& device = add_peer();
   // The first command's date is the latest, because its request takes the longest.
