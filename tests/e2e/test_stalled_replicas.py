@@ -125,14 +125,19 @@ def test_voter_verifies_the_database_that_the_leader_sends(tmp_path: Path,
         for replica in cluster.replicas:
             replica.set_config_value("batch_interval_ms", 1)
         start_replicas(cluster.replicas)
+        leader, follower, _ = cluster.list_leader_first()
+        etcd_pid, = follower.list_child_pids()
+        # A scrub resumes a paused etcd, and the next waits ten times as long as it took. During the
+        # lag, one would let the leader start to send its database before the damage.
+        os.kill(etcd_pid, signal.SIGSTOP)
+        wait_until(lambda: follower.get_metric("log_scrubs_total") > 0, RECOVERY_TIMEOUT)
+        follower.wait_for_state("serving")
         load = cluster.enter_context(subprocess.Popen(
             [CEDARLINE, "load", f"--network={tmp_path / 'network.toml'}", ACCOUNTS_OPTION,
              "--users=1000", "--sign-ins=2000", f"--seconds={LAG_TIMEOUT:.0f}"],
             stdout=subprocess.DEVNULL))
         cluster.callback(load.kill)
-        wait_until(lambda: cluster.replicas[0].get_metric("applied_revision") > 100, LAG_TIMEOUT)
-        leader, follower, _ = cluster.list_leader_first()
-        etcd_pid, = follower.list_child_pids()
+        wait_until(lambda: follower.get_metric("applied_revision") > 100, LAG_TIMEOUT)
         start_revision = 0.0
 
         def pause_follower_and_get_lag() -> float:
