@@ -102,7 +102,6 @@ class DirectoryClient final : private link::Handler {
   bool is_outage_confirmed(TimePoint now) const;
   /// For a new path: the transmissions on the old one have loaded nobody.
   void refill_budget() { budget_.refill(); }
-  void record_supernode_count(std::uint32_t count) { budget_.record_supernode_count(count); }
 
   std::vector<Address> sample_supernodes(std::size_t count) { return sample_supernodes_(count); }
   /// Calls `callback` for the handshake and for the response, and never if neither arrives.

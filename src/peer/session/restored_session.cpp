@@ -52,7 +52,6 @@ void Session::handle_counter_stored(TimePoint now) {
        .presence_epoch = record.certificate->presence_epoch,
        .confirmation = Confirmation::none},
       record.certificate->supernode_count});
-  client_.record_supernode_count(active_->supernode_count);
   active_->resume_token = record.derive_resume_token(context_.suite, record.token_nonce);
   if (record.certificate->needs_replacement) {
     active_->may_need_replacement = true;

@@ -18,18 +18,6 @@ class RetransmissionBudget {
   /// For requests that a call or a command waits for: three whole schedules.
   static constexpr int burst_units = 64;
   static constexpr int overdraft_units_max = 3;
-  /// A larger network has no more replicas. So a background datagram costs one unit for each this
-  /// many supernodes, or 50,000 clients (journal/results/flash-at-full-size.md).
-  static constexpr std::uint32_t supernodes_per_unit = 250;
-  /// A request then still reaches three replicas, and one answer pays for one datagram. An empty
-  /// budget passes one in 3 s, because overdraft_units_max limits the charge.
-  static constexpr std::uint32_t background_cost_max = units_per_answer;
-
-  /// Keeps the highest count, because a storm shrinks the pool and not the number of clients.
-  void record_supernode_count(std::uint32_t count) {
-    background_cost_ =
-        std::clamp(count / supernodes_per_unit, background_cost_, background_cost_max);
-  }
 
   bool has_units(TimePoint now, bool is_background) const {
     return full_time_ < get_empty_time(now, is_background);
@@ -39,8 +27,7 @@ class RetransmissionBudget {
   void consume_unit(TimePoint now, bool is_background) {
     const TimePoint limit =
         get_empty_time(now, is_background) + overdraft_units_max * time_per_unit;
-    const Duration cost = (is_background ? background_cost_ : 1) * time_per_unit;
-    full_time_ = std::max(full_time_, std::min(std::max(full_time_, now) + cost, limit));
+    full_time_ = std::max(full_time_, std::min(std::max(full_time_, now) + time_per_unit, limit));
   }
 
   void handle_answer(TimePoint now) {
@@ -55,7 +42,6 @@ class RetransmissionBudget {
   }
 
   TimePoint full_time_ = TimePoint::min();
-  std::uint32_t background_cost_ = 1;
 };
 
 }  // namespace cedarline::peer

@@ -309,7 +309,6 @@ void Session::start_granted_session(TimePoint now, const directory::SignInGrant&
 void Session::handle_grant(TimePoint now, const directory::SignInGrant& grant,
                            const std::shared_ptr<const overlay::ContactList>& lists) {
   may_restore_session_ = false;
-  client_.record_supernode_count(grant.supernode_count);
   if (!grant.device) {
     context_.observer.handle_trace(overlay::ResumeGranted{});
   }
