@@ -2,6 +2,38 @@
 
 What the known issues do not show: what was not run, what got worse, and what must be decided. All testers and reviewers were models.
 
+## Overload and speed
+
+Most figures are from a busy machine, or from simulations of 3,000 to 6,000 clients. Many compare with the code before this work instead of 0.3, and include other changes. No outside tester has tried any of it.
+
+| Figure | 0.3 | Now | Target | Entry |
+|---|---|---|---|---|
+| Saturation after a pause of the pool | 150 s | **50 s** | 30 s | [Pause](bugs/pause-overloads-pool.md) |
+| The same: failed calls a minute later; the pool's growth | 95%; 4 times | None; none. One run without idle time grew 2.3 times and still failed calls | 1%; 1.5 | |
+| Datagrams a second of a silent client | 15 to 28 | 3.9, and **4.3 to 5.4** with calls | 4 | [Send budget](decisions/send-budget.md) |
+| Log commands a second of a ring on a slow log | 12 | 1.0 | 1.2 | [Copies](decisions/slow-log-copies.md) |
+| Datagrams a second in `consumer-outage` | 2.9 | **2.4**, simulated | 1.5 | [Idle datagrams](decisions/idle-datagrams.md) |
+| `consumer-flash` at 300,000 | Never | **Never** | 120 s | [The run](results/flash-at-full-size.md) |
+| Restart to first ring without the directory | 2.0 s, simulated | 1.3 s, simulated | 1.66 s | [Former attachments](decisions/former-attachments.md) |
+| Password sign-in in a wave: median; 90% | Not comparable | **1.0 to 2.3 s; 1.5 to 3.5 s**, in a patched simulator | 1.1; 3 s | [Login waves](decisions/login-waves.md) |
+| Server CPU of a direct call; a relayed one | 160; 255 µs | **144; 224 µs** | 95; 191 | [Call CPU](decisions/call-cpu.md) |
+| Failed calls when every supernode restarts | About 1% | **1.2 to 1.6%** | 1% | [Pool restart](bugs/pool-restart-fails-one-percent.md) |
+
+[A rebuild](decisions/lasting-rebuild.md) now makes lasting progress with scaled-down bounds. It has not run at full size.
+
+**Not run:** `consumer-outage` at 300,000; the triggers at 70 and 90% utilization; `pool-loss` on 18 cores. The exhaustion of a shard's descriptors was not reproduced again, and the harness's weights are unchanged. [Late missed calls](bugs/late-missed-calls.md) are traced only in a small simulation.
+
+### Weaker, or unchecked
+
+- In a storm, a clone of a machine in a small network can ring without the directory [for up to 42 minutes](decisions/deferred-confirmations.md), as in a large one.
+- From 3 GiB, a majority of unverified stores may trim the log. Its model was written with the code. A checkpoint's key scan can follow its open, which has no model.
+- No model covers the suspension's date, or `invisible` before a grant.
+- A pool that dies while its candidates are paused is replaced up to 30 s later. A client that can receive but not send notices that after 4 s, not 1.5. In a wave of logins, notices arrive up to 1 s later.
+- Small simulations of `flash-storm` had a presence lag of over 60 s, or 0.52% failed calls, on single seeds. Short forms of `total-pool-loss` exceed 0.5% before and after.
+- Not seen to fail without their fix: `SendBudgetTest`, `ReplacementBudgetTest`, `AppendLimitTest`, the deferral tests, and some tests of `LoginWave`, requests and alerts. The packed UDP batches and the hello loop have no test.
+- Open without a test: the flash above, three remainders of fixes in the known issues, and [a refusal against a device's own login](bugs/queued-sign-in-waits-for-earlier-writes.md).
+- Untraced: a first ring after 72 s in `real-morning`; a missed call without an event; an uplink estimator that does not yield behind a 100 ms buffer at 90% cross traffic.
+
 ## State of 0.4
 
 The crashes, the upgrade, the revocations, the leaks, the lost data, the order of logins and the blocked sign-ins that outside testers found in 0.3 are fixed, except as listed here. All 53 of those scripts

@@ -29,3 +29,15 @@ In the first, the processes got only 66 to 90% of the core for most of the minut
 for each supernode, but it was not traced.
 
 **Test.** `PromotionBudgetTest.PauseOfAllEligiblePeersGrowsThePoolByAtMostHalf`. Without the fix its pool grows from 15 to 65.
+
+## With all budgets
+
+The tester's script ran twice on 658e72a8, beside a build and tests. The pool stayed at 32 and at 29, and the core was saturated for 50 s after the pause in both. In the first, 0 of 181 calls failed a minute later.
+
+**What stands in the way of 30 s.** The pause outlasts the 9 s after which a client gives up its supernodes, so most clients attach again and republish their presence. `perf` over those 45 s gave the eligible peers 71% of the core, and the shards 20%:
+
+| Work | Share of the core |
+|---|---|
+| Sending datagrams | 18% |
+| The presence index, half of it signatures | 14% |
+| Handshakes at the peers, of which a client makes nine | 9% |

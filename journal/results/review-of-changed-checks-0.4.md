@@ -52,3 +52,14 @@ and in the promises, the limits and the known issues. It built and ran nothing. 
 ## Not checked
 
 New test files, and whether any test fails without its fix. Several new known issues have no test, and say so.
+
+## Changes of the work on overload
+
+A model that had not written them read these.
+
+| Change | Verdict |
+|---|---|
+| `OneClientsFalseSuspicionSendsNoOtherClientToTheSuspect` leaves out the index's requests | They are not the clients' traffic. The margin is unchanged |
+| `pool_loss_evidence_test` is replaced by `replacement_budget_test` | Its class is deleted. A later change of the renewal's expectation was not read |
+| A silent call's probe is INFO | Only the method changed |
+| A 407 pauses all tunnels only for port 443 | The new test covers the other ports |
