@@ -27,6 +27,7 @@ Most figures are from a busy machine, or from simulations of 3,000 to 6,000 clie
 
 - In a storm, a clone of a machine in a small network can ring without the directory [for up to 42 minutes](decisions/deferred-confirmations.md), as in a large one.
 - From 3 GiB, a majority of unverified stores may trim the log. Its model was written with the code. A checkpoint's key scan can follow its open, which has no model.
+- [Three changed tests](results/review-of-changed-checks-0.4.md#changes-of-the-work-on-overload) are looser.
 - No model covers the suspension's date, or `invisible` before a grant.
 - A pool that dies while its candidates are paused is replaced up to 30 s later. A client that can receive but not send notices that after 4 s, not 1.5. In a wave of logins, notices arrive up to 1 s later.
 - Small simulations of `flash-storm` had a presence lag of over 60 s, or 0.52% failed calls, on single seeds. Short forms of `total-pool-loss` exceed 0.5% before and after.

@@ -7,7 +7,7 @@ the lists are stored. Its own refusal, which is already due, was buffered behind
 
 **Fix.** A refusal of the open `sign_in` flushes it too. All 11 seeds pass.
 
-**Cost.** That `signed_in` can precede the end of its writes, as it already could before the reply to any other command that had waited.
+**Cost.** That `signed_in` can precede the end of its writes, as it already could before any reply outside a sign-in. A reviewer, a model, noted that a quick refusal such as `wrong_password` flushes it too, although it is not yet due.
 
 **Test.** `CommandOrder.QueuedSignInDoesNotWaitForTheWritesOfAnEarlierOneThatRetries`, which got its reply after 6 s without the fix.
 

@@ -50,8 +50,8 @@ Admission sees no overload, because the packets wait before its socket. Faster l
 
 | Kind | 40 to 60 s | 120 to 175 s | Why it lasts |
 |---|---|---|---|
-| TCP, over a third of it SYN | 18 to 53% | About 50 to 80% | A silent directory makes clients dial it. The budget counts a connection as one datagram, and the kernel repeats each SYN |
-| Session requests | 12 to 43% | 10 to 25% | Not separated. The harness's probes made 1.2M dials, about 5,000 a second, and each can ask the directory |
+| TCP, about 40% of it SYN | 18 to 53% | 51 to 78% | A silent directory makes clients dial it. The budget counts a connection as one datagram, and the kernel repeats each SYN |
+| Session requests | 9 to 43% | 10 to 24% | Not separated. The harness's probes made 1.2M dials, about 5,000 a second, and each can ask the directory |
 | Takeover notices, outgoing | 2 to 36% | Under 3% | Probably repeated while their acknowledgements are lost |
 | Resumes | 1 to 6% | 3 to 7% | |
 

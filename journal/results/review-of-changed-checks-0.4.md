@@ -55,11 +55,13 @@ New test files, and whether any test fails without its fix. Several new known is
 
 ## Changes of the work on overload
 
-A model that had not written them read these.
+Two models that had not written them read these.
 
 | Change | Verdict |
 |---|---|
-| `OneClientsFalseSuspicionSendsNoOtherClientToTheSuspect` leaves out the index's requests | They are not the clients' traffic. The margin is unchanged |
-| `pool_loss_evidence_test` is replaced by `replacement_budget_test` | Its class is deleted. A later change of the renewal's expectation was not read |
+| `OneClientsFalseSuspicionSendsNoOtherClientToTheSuspect` leaves out the index's requests | **Slightly looser:** an excess of those goes unnoticed. The margin is unchanged |
+| `pool_loss_evidence_test` is replaced by `replacement_budget_test` | **Looser:** its class is deleted, and the expiry of a sample and the prompt answers have no counterpart |
+| `test_voter_verifies_the_database_that_the_leader_sends` first waits for a scrub | As strict. The reviewer's two corrections were made afterwards |
+| The expected failure of permits on a slow log became a test | The same bound, with two supernodes and 30 s instead of four and 2 minutes |
 | A silent call's probe is INFO | Only the method changed |
-| A 407 pauses all tunnels only for port 443 | The new test covers the other ports |
+| A 407 pauses all tunnels only for port 443 | **A narrower precondition**, which follows the change of behaviour. The new test covers the other ports |

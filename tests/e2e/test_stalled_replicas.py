@@ -125,12 +125,13 @@ def test_voter_verifies_the_database_that_the_leader_sends(tmp_path: Path,
         for replica in cluster.replicas:
             replica.set_config_value("batch_interval_ms", 1)
         start_replicas(cluster.replicas)
-        leader, follower, _ = cluster.list_leader_first()
+        _, follower, _ = cluster.list_leader_first()
         etcd_pid, = follower.list_child_pids()
         # A scrub resumes a paused etcd, and the next waits ten times as long as it took. During the
         # lag, one would let the leader start to send its database before the damage.
+        scrub_count = follower.get_metric("log_scrubs_total")
         os.kill(etcd_pid, signal.SIGSTOP)
-        wait_until(lambda: follower.get_metric("log_scrubs_total") > 0, RECOVERY_TIMEOUT)
+        wait_until(lambda: follower.get_metric("log_scrubs_total") > scrub_count, RECOVERY_TIMEOUT)
         follower.wait_for_state("serving")
         load = cluster.enter_context(subprocess.Popen(
             [CEDARLINE, "load", f"--network={tmp_path / 'network.toml'}", ACCOUNTS_OPTION,
@@ -138,6 +139,7 @@ def test_voter_verifies_the_database_that_the_leader_sends(tmp_path: Path,
             stdout=subprocess.DEVNULL))
         cluster.callback(load.kill)
         wait_until(lambda: follower.get_metric("applied_revision") > 100, LAG_TIMEOUT)
+        leader, _, _ = cluster.list_leader_first()
         start_revision = 0.0
 
         def pause_follower_and_get_lag() -> float:
