@@ -163,6 +163,7 @@ code of its time, and names commits. All testers and reviewers in it are models.
 The current figures are in the manual: [storms](../docs/storms.md) and [performance](../docs/performance.md). These entries have every run, also the invalid ones.
 
 - [flash-at-full-size](results/flash-at-full-size.md): Why 300,000 clients do not recover from a restart of 90%.
+- [overload-side-by-side](results/overload-side-by-side.md): The budgets together against 0.3, on one core and in four simulated storms.
 - [full-size](results/full-size.md): The full-size runs of 0.3.
 - [versions-side-by-side](results/versions-side-by-side.md): Storms and builds of old and new versions, alternately on one machine.
 - [time-at-full-size](results/time-at-full-size.md): Where the time goes with 300,000 clients on 140 machines, in two invalid runs.

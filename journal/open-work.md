@@ -8,7 +8,7 @@ Most figures are from a busy machine, or from simulations of 3,000 to 6,000 clie
 
 | Figure | 0.3 | Now | Target | Entry |
 |---|---|---|---|---|
-| Saturation after a pause of the pool | 150 s | **50 s** | 30 s | [Pause](bugs/pause-overloads-pool.md) |
+| Saturation after a pause of the pool | 150 s | **50 s** at 75% utilization; 30 s at 54 and 61% | 30 s | [Pause](bugs/pause-overloads-pool.md), [side by side](results/overload-side-by-side.md) |
 | The same: failed calls a minute later; the pool's growth | 95%; 4 times | None; none. One run without idle time grew 2.3 times and still failed calls | 1%; 1.5 | |
 | Datagrams a second of a silent client | 15 to 28 | 3.9, and **4.3 to 5.4** with calls | 4 | [Send budget](decisions/send-budget.md) |
 | Log commands a second of a ring on a slow log | 12 | 1.0 | 1.2 | [Copies](decisions/slow-log-copies.md) |
@@ -30,7 +30,7 @@ Most figures are from a busy machine, or from simulations of 3,000 to 6,000 clie
 - [Three changed tests](results/review-of-changed-checks-0.4.md#changes-of-the-work-on-overload) are looser.
 - No model covers the suspension's date, or `invisible` before a grant.
 - A pool that dies while its candidates are paused is replaced up to 30 s later. A client that can receive but not send notices that after 4 s, not 1.5. In a wave of logins, notices arrive up to 1 s later.
-- Small simulations of `flash-storm` had a presence lag of over 60 s, or 0.52% failed calls, on single seeds. Short forms of `total-pool-loss` exceed 0.5% before and after.
+- The four recovery scenarios keep their bounds on failed calls, but [recover more slowly](results/overload-side-by-side.md#simulated-recovery): callable up to 0.7 s later at p95, and `flash-storm`'s presence lags by up to 71 s. Their short forms can exceed 0.5%.
 - Not seen to fail without their fix: `SendBudgetTest`, `ReplacementBudgetTest`, `AppendLimitTest`, the deferral tests, and some tests of `LoginWave`, requests and alerts. The packed UDP batches and the hello loop have no test.
 - Open without a test: the flash above, three remainders of fixes in the known issues, and [a refusal against a device's own login](bugs/queued-sign-in-waits-for-earlier-writes.md).
 - Untraced: a first ring after 72 s in `real-morning`; a missed call without an event; an uplink estimator that does not yield behind a 100 ms buffer at 90% cross traffic.
