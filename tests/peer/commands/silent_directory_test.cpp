@@ -67,6 +67,25 @@ TEST_F(SilentDirectoryTest, PollsAndResumesOfAnOutageShareOneBudget) {
   EXPECT_LE(replica_datagram_count, 220);
 }
 
+// journal/results/flash-at-full-size.md: such connections keep the replicas' links full.
+TEST_F(SilentDirectoryTest, ExpectedFailureDeviceWithWorkingUdpStopsDiallingSilentReplicas) {
+  start_network(4);
+  for (std::uint32_t index = 0; index < cluster.replicas.size(); ++index) {
+    cluster.kill_replica(index);
+  }
+  ann->start_process();
+  network.run_for(30s);
+  int tcp_datagram_count = 0;
+  network.filter = [&](const Packet& packet) {
+    const bool is_tcp_to_replica = packet.destination.protocol == Protocol::tcp &&
+                                   cluster.is_replica(packet.destination.address);
+    tcp_datagram_count += packet.source == ann->host.address && is_tcp_to_replica ? 1 : 0;
+    return true;
+  };
+  network.run_for(200s);
+  EXPECT_LE(tcp_datagram_count, std::ssize(cluster.replicas));
+}
+
 TEST_F(SilentDirectoryTest, ConfirmedSessionOmitsItsResumesUntilTheOutageEnds) {
   start_network(36);
   for (std::uint32_t index = 0; index < cluster.replicas.size(); ++index) {
