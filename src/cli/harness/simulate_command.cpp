@@ -177,9 +177,8 @@ void add_simulate_command(CLI::App& app) {
                 "Also draw the population, NAT mix, link, supernodes, directory and traffic")
       ->needs(random_faults);
   command
-      .add_flag(
-          "--storms-only", arguments->draw.is_storm_only,
-          "Draw only the events under which every promise is judged, and list the worst storms")
+      .add_flag("--storms-only", arguments->draw.is_storm_only,
+                "Draw restart storms in which every promise must hold, and list the worst storms")
       ->needs(random_faults);
   command
       .add_flag("--outages", arguments->draw.draws_outages,

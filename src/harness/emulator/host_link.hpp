@@ -75,6 +75,9 @@ class HostLink {
   /// Closes every mapping and dialled connection: a NAT rebinding, or a reboot of the host.
   void close_mappings();
 
+  /// Requires that no mapping is open.
+  void set_public_ip(std::uint32_t public_ip) { public_ip_ = public_ip; }
+
   void set_impairment(TimePoint now, const Impairment& impairment);
   const Impairment& get_impairment() const { return *impairment_; }
 

@@ -29,6 +29,7 @@ class ActionReader {
       table_.get_value("lose_state_fraction")
           .throw_error("contradicts lose_state = true, which means a fraction of 1");
     }
+    table_.read_number("new_address_fraction", event.new_address_fraction, 0, 1);
     table_.read_range("network_delay", event.network_delay, 0s, limits::duration_max);
     table_.read_range("busy_period", event.busy_period, 0s, limits::duration_max);
     table_.read_range("busy_delay", event.busy_delay, 0s, limits::link_delay_max);

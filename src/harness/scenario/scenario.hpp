@@ -102,6 +102,8 @@ struct RestartEvent {
   bool graceful = false;
   /// `lose_state = true` is parsed as 1.
   double lose_state_fraction = 0;
+  /// The share of the victims that start at another address after each of their reboots.
+  double new_address_fraction = 0;
   /// The link comes up this long after each start.
   DurationRange network_delay;
   /// For `busy_period` after each start, the peer handles each input up to `busy_delay` late.
@@ -252,6 +254,17 @@ bool has_event(const Scenario& scenario) {
   return std::ranges::any_of(scenario.events, [](const ScenarioEvent& event) {
     return std::holds_alternative<Action>(event.action);
   });
+}
+
+/// Returns how many addresses each host has. Its reboots at a new address take them in rotation.
+inline std::uint32_t count_addresses_per_host(const Scenario& scenario) {
+  constexpr std::uint32_t addresses_per_host_max = 4;
+  const bool changes_addresses =
+      std::ranges::any_of(scenario.events, [](const ScenarioEvent& event) {
+        const auto* restart = std::get_if<RestartEvent>(&event.action);
+        return restart != nullptr && restart->new_address_fraction > 0;
+      });
+  return changes_addresses ? addresses_per_host_max : 1;
 }
 
 /// After the measured period, a run drains until its open samples finish or this time passes.

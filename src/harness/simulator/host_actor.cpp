@@ -22,8 +22,7 @@ HostActor::HostActor(World& world, DeviceIndex index, bool shares_records)
       output_(world.get_output(index)),
       random_(hash_integers(world.workload.scenario.seed, peer_random_stream, index)),
       index_(index),
-      ip_(get_host_ip(index, world.workload.population.get_profile(index).region,
-                      world.workload.scenario.population.regions)),
+      ip_(world.get_ip(index, 0)),
       shares_records_(shares_records),
       host_(world.workload, index, *this) {}
 
@@ -32,6 +31,8 @@ void HostActor::handle_packet(TimePoint now, const PacketHeader& header, ByteVie
   if (port == host_message_port) {
     host_.handle_message(now,
                          std::bit_cast<HostMessage>(wire::Reader(datagram).read<EncodedMessage>()));
+  } else if (header.destination.ip != ip_) {
+    return;
   } else if (port == listening_port) {
     deliver_packet(now, header.source, datagram);
   } else if (port >= mapped_port_count) {

@@ -29,6 +29,9 @@ class HostActor final : public Actor, private HostPlatform {
                    ByteView datagram) override;
   void close_mapping(MappingId /*mapping*/) override {}
   std::uint32_t get_public_ip() const override { return ip_; }
+  void change_address(std::uint32_t change_count) override {
+    ip_ = world_.get_ip(index_, change_count);
+  }
   RecordSink& get_record_sink() override { return output_; }
   record::ProcessSampled& get_process_totals() override { return output_.totals; }
   const crypto::Suite& get_suite() override;

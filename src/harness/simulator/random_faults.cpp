@@ -46,6 +46,9 @@ class ScheduleGenerator {
     if (random_.draw_bernoulli(0.3)) {
       add_call_surge();
     }
+    if (random_.draw_bernoulli(0.5)) {
+      add_quorum_loss(draw_storm_outage_period());
+    }
     return std::move(events_);
   }
 
@@ -92,13 +95,24 @@ class ScheduleGenerator {
     add_outage_companions(period, region);
   }
 
-  void add_outage() {
-    const DurationRange period = draw_outage_period();
+  /// It may begin before the storm.
+  DurationRange draw_storm_outage_period() {
+    const Duration start = random_.draw_duration({}, base_.duration / 2);
+    return {start, start + draw_length(base_.duration / 20, base_.duration / 2)};
+  }
+
+  toml::table& add_quorum_loss(const DurationRange& period) {
     toml::table& event = add_period_event("directory_fault", period);
     event.insert(
         "fault",
         enum_names<DirectoryFault>[random_.draw_below(to_underlying(DirectoryFault::wipe_disk))]);
     event.insert("target", random_.draw_bernoulli(0.5) ? "majority" : "all");
+    return event;
+  }
+
+  void add_outage() {
+    const DurationRange period = draw_outage_period();
+    toml::table& event = add_quorum_loss(period);
     event.insert("lost_count", random_.draw_bernoulli(0.2) ? 1 : 0);
     add_outage_companions(period, std::nullopt);
   }
@@ -221,6 +235,7 @@ class ScheduleGenerator {
     event.insert("graceful", random_.draw_bernoulli(0.25));
     event.insert("lose_state_fraction", std::min(draw_log_uniform(0.01, 3), 1.0));
     draw_slow_boot(event);
+    event.insert("new_address_fraction", std::min(draw_log_uniform(0.05, 3), 1.0));
   }
 
   void add_minority_fault() {
@@ -325,7 +340,7 @@ Scenario draw_fault_scenario(const Scenario& base, std::uint64_t seed, const Dra
   table.erase("event");
   SeededRandom random(mix_bits(seed));
   if (options.draws_settings) {
-    draw_settings(random, table);
+    draw_settings(random, table, options.is_storm_only);
   }
   if (options.draws_outages) {
     // An island then holds a half, a third or a quarter of the witnesses, or the rest.

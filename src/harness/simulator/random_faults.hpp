@@ -7,7 +7,7 @@ namespace cedarline::harness {
 struct DrawOptions {
   /// Also draws the population, NAT mix, link, supernodes, directory and traffic.
   bool draws_settings = false;
-  /// Draws only the events under which all seven promises are judged.
+  /// Draws a restart storm, and only events under which all seven promises must hold.
   bool is_storm_only = false;
   /// Draws long outages and splits of the directory, for a network that has witnesses.
   bool draws_outages = false;

@@ -16,7 +16,7 @@ constexpr double uplink_kbps_floor = 500;
 
 class SettingsGenerator {
  public:
-  explicit SettingsGenerator(Random& random) : random_(random) {}
+  SettingsGenerator(Random& random, bool is_storm) : random_(random), is_storm_(is_storm) {}
 
   // Later tables depend on the members that earlier ones set.
   void draw_tables(toml::table& scenario) {
@@ -61,9 +61,9 @@ class SettingsGenerator {
   }
 
   toml::table draw_population() {
-    const std::int64_t online = draw_count(1000, 5000);
+    const std::int64_t online = draw_count(is_storm_ ? 3000 : 1000, 5000);
     eligible_share_ = draw_uniform(0.02, 0.08);
-    return toml::table{
+    toml::table population{
         {"online", online},
         {"accounts", 5 * online},
         {"eligible_fraction", eligible_share_},
@@ -73,6 +73,10 @@ class SettingsGenerator {
         {"flaky_eligible_fraction", draw_rate(0.02, 0.5)},
         {"silent_drop_fraction", random_.draw_bernoulli(0.4) ? draw_uniform(0.01, 0.1) : 0},
         {"regions", draw_count(2, 8)}};
+    if (is_storm_) {
+      population.insert("contacts_max", random_.draw_bernoulli(0.5) ? 5000 : 2000);
+    }
+    return population;
   }
 
   toml::table draw_link() {
@@ -93,13 +97,14 @@ class SettingsGenerator {
     const double call_rate = draw_rate(2, 12);
     const double call_seconds = draw_rate(15, 240 / call_rate);
     call_count_per_user_ = call_rate * call_seconds / to_seconds(1h);
-    return toml::table{{"calls_per_user_hour", call_rate},
-                       {"call_duration_mean", format_milliseconds(from_seconds(call_seconds))},
-                       {"activity_zipf", draw_uniform(0.1, 0.7)},
-                       {"presence_changes_per_user_hour", draw_rate(1, 10)},
-                       {"contact_changes_per_user_hour", draw_rate(0.1, 3)},
-                       {"account_changes_per_user_hour", draw_rate(0.01, 1)},
-                       {"second_device_logins_per_user_hour", draw_rate(0.02, 1)}};
+    return toml::table{
+        {"calls_per_user_hour", call_rate},
+        {"call_duration_mean", format_milliseconds(from_seconds(call_seconds))},
+        {"activity_zipf", draw_uniform(0.1, 0.7)},
+        {"presence_changes_per_user_hour", draw_rate(1, 10)},
+        {"contact_changes_per_user_hour", draw_rate(0.1, 3)},
+        {"account_changes_per_user_hour", is_storm_ ? draw_rate(0.1, 6) : draw_rate(0.01, 1)},
+        {"second_device_logins_per_user_hour", draw_rate(0.02, 1)}};
   }
 
   toml::table draw_supernode() {
@@ -128,6 +133,7 @@ class SettingsGenerator {
   }
 
   Random& random_;
+  bool is_storm_;
   double relayed_share_ = 0;
   double eligible_share_ = 0;
   double call_count_per_user_ = 0;
@@ -143,8 +149,8 @@ std::string format_milliseconds(Duration duration) {
   return fmt::format("{}ms", to_milliseconds(duration).count());
 }
 
-void draw_settings(Random& random, toml::table& scenario) {
-  SettingsGenerator(random).draw_tables(scenario);
+void draw_settings(Random& random, toml::table& scenario, bool is_storm) {
+  SettingsGenerator(random, is_storm).draw_tables(scenario);
 }
 
 }  // namespace cedarline::harness

@@ -13,6 +13,7 @@ std::string format_milliseconds(Duration duration);
 
 /// Replaces the tables population, nat, link, supernode, directory and traffic of `scenario` by
 /// random ones. The eligible peers always have the slots and the uplink for the drawn load.
-void draw_settings(Random& random, toml::table& scenario);
+/// A storm has at least 3,000 clients, longer contact lists and more password changes.
+void draw_settings(Random& random, toml::table& scenario, bool is_storm);
 
 }  // namespace cedarline::harness

@@ -47,8 +47,8 @@ class Simulation {
                 std::clamp(scenario.link.rtt_min / 2, window_min, window_max), options.thread_count,
                 scenario.directory.replicas) {
     const std::uint32_t region_count = scenario.population.regions;
-    if (get_host_ip(workload_.population.get_host_count(), region_count - 1, region_count) >
-        UINT32_MAX) {
+    if (get_host_ip(count_addresses_per_host(scenario) * workload_.population.get_host_count(),
+                    region_count - 1, region_count) > UINT32_MAX) {
       throw InputError(fmt::format("{} hosts in {} regions exceed the simulated address space",
                                    workload_.population.get_host_count(), region_count));
     }

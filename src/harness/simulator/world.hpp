@@ -33,9 +33,17 @@ struct World {
   }
   ShardOutput& get_output(ActorIndex actor) { return outputs[engine.get_shard_index(actor)]; }
 
+  /// Returns the IP address of `host` after `change_count` changes.
+  std::uint32_t get_ip(DeviceIndex host, std::uint32_t change_count) const {
+    const Population& population = workload.population;
+    return get_host_ip(host + change_count % addresses_per_host * population.get_host_count(),
+                       population.get_profile(host).region, workload.scenario.population.regions);
+  }
+
   DeviceIndex find_host(const Address& address) const {
-    const DeviceIndex host = find_host_by_ip(address.ip, workload.scenario.population.regions);
-    return host < workload.population.get_host_count() ? host : no_device;
+    const DeviceIndex index = find_host_by_ip(address.ip, workload.scenario.population.regions);
+    const DeviceIndex host_count = workload.population.get_host_count();
+    return index < addresses_per_host * host_count ? index % host_count : no_device;
   }
 
   void send_datagram(ActorIndex sender, const Address& source, const Endpoint& destination,
@@ -56,6 +64,7 @@ struct World {
   Engine& engine;
   /// See SimulationOptions.
   double supernode_core_share = 0;
+  std::uint32_t addresses_per_host = count_addresses_per_host(workload.scenario);
   std::vector<ShardOutput> outputs = std::vector<ShardOutput>(engine.get_shard_count());
   presence::RecordPool record_pool;
   /// Changed only between windows, after which every actor gets a timeout.

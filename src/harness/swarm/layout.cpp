@@ -92,17 +92,19 @@ Layout::Layout(const Deployment& deployment, const ProcessPlan& processes, const
       processes_(processes),
       population_(population),
       region_count_(scenario.population.regions),
-      client_machine_count_(deployment.get_machine_count() - deployment.first_client_machine) {
-  const std::uint32_t host_count = count_hosts_per_machine(deployment, population);
+      client_machine_count_(deployment.get_machine_count() - deployment.first_client_machine),
+      addresses_per_host_(count_addresses_per_host(scenario)),
+      hosts_per_machine_(count_hosts_per_machine(deployment, population)) {
+  const std::uint32_t host_count = hosts_per_machine_;
   const std::uint32_t first_host_port =
       std::min(deployment.base_port + host_port_offset, first_ephemeral_port);
   const std::uint32_t address_count =
       deployment.is_loopback() ? (host_network_count / region_count_) << 16
                                : (first_ephemeral_port - first_host_port) / host_port_stride;
-  if (host_count > address_count) {
+  if (host_count > address_count / addresses_per_host_) {
     throw InputError(
         fmt::format("the scenario needs {} client hosts on one machine, which has addresses for {}",
-                    host_count, address_count));
+                    host_count, address_count / addresses_per_host_));
   }
   if (host_count > processes.shard_count * hosts_per_shard_max) {
     throw InputError(
@@ -156,32 +158,37 @@ std::vector<WorkerAssignment> Layout::list_workers(std::uint32_t machine) const 
   return workers;
 }
 
-Address Layout::get_host_address(DeviceIndex host) const {
+Address Layout::get_host_address(DeviceIndex host, std::uint32_t change_count) const {
+  const std::uint32_t index =
+      get_local_index(host) + change_count % addresses_per_host_ * hosts_per_machine_;
   if (deployment_.is_loopback()) {
     const std::uint32_t network =
-        first_host_network + (host >> 16) * region_count_ + population_.get_profile(host).region;
-    return {(network << 16) | (host & 0xffff), deployment_.base_port};
+        first_host_network + (index >> 16) * region_count_ + population_.get_profile(host).region;
+    return {(network << 16) | (index & 0xffff), deployment_.base_port};
   }
   const std::uint32_t machine = deployment_.first_client_machine + host % client_machine_count_;
   return add_to_port({deployment_.machine_ips[machine], deployment_.base_port},
-                     host_port_offset + host / client_machine_count_ * host_port_stride);
+                     host_port_offset + index * host_port_stride);
 }
 
 DeviceIndex Layout::find_host(const Address& address) const {
-  DeviceIndex host = no_device;
+  std::uint32_t index = 0;
+  std::uint32_t machine = 0;
   if (deployment_.is_loopback()) {
     const std::uint32_t block = ((address.ip >> 16) - first_host_network) / region_count_;
-    host = (block << 16) | (address.ip & 0xffff);
+    index = (block << 16) | (address.ip & 0xffff);
   } else {
     const auto client_ips =
         std::span(deployment_.machine_ips).subspan(deployment_.first_client_machine);
-    const std::uint32_t local_index =
-        (address.port - deployment_.base_port - host_port_offset) / host_port_stride;
-    host = local_index * client_machine_count_ +
-           static_cast<DeviceIndex>(std::ranges::find(client_ips, address.ip) - client_ips.begin());
+    index = (address.port - deployment_.base_port - host_port_offset) / host_port_stride;
+    machine =
+        static_cast<std::uint32_t>(std::ranges::find(client_ips, address.ip) - client_ips.begin());
   }
-  return host < population_.get_host_count() && get_host_address(host) == address ? host
-                                                                                  : no_device;
+  const DeviceIndex host = index % hosts_per_machine_ * client_machine_count_ + machine;
+  return host < population_.get_host_count() &&
+                 get_host_address(host, index / hosts_per_machine_) == address
+             ? host
+             : no_device;
 }
 
 Address Layout::get_message_address(DeviceIndex host) const {

@@ -92,7 +92,8 @@ class Layout {
   }
 
   /// A public host listens here. A host behind a NAT uses other ports of the same IP address.
-  Address get_host_address(DeviceIndex host) const;
+  /// Hosts that share their machine's IP address change only their port.
+  Address get_host_address(DeviceIndex host, std::uint32_t change_count = 0) const;
   /// The inverse of get_host_address; no_device for any other address.
   DeviceIndex find_host(const Address& address) const;
   /// Where the host's process receives HostMessage datagrams.
@@ -107,6 +108,8 @@ class Layout {
   const Population& population_;
   std::uint32_t region_count_;
   std::uint32_t client_machine_count_;
+  std::uint32_t addresses_per_host_;
+  std::uint32_t hosts_per_machine_;
 };
 
 /// Returns the most hosts that one machine runs.

@@ -41,18 +41,28 @@ SocketHost::SocketHost(const WorkerContext& context, DeviceIndex index)
       index_(index),
       slot_(context.host_slots[context.layout.get_local_index(index)]),
       is_standalone_(context.layout.is_standalone(index)),
-      address_(context.layout.get_host_address(index)),
+      address_(context.layout.get_host_address(index, slot_.state.address_change_count)),
       host_(context.workload, index, *this, slot_.state),
       timer_(context.loop, [this](TimePoint now) { handle_timeout(now); }) {
   state_store_ = open_store("peers");
-  // The socket stays open while the peer is stopped, so the kernel sends no RST or ICMP error.
-  if (context.workload.population.get_profile(index).nat == NatClass::public_address) {
-    mappings_[listening_mapping].socket = open_socket(listening_mapping);
-  }
+  open_listening_socket();
   if (slot_.state.has_lost_power) {
     host_.restore_power(now_);
   }
   finish_input();
+}
+
+// The socket stays open while the peer is stopped, so the kernel sends no RST or ICMP error.
+void SocketHost::open_listening_socket() {
+  if (context_.workload.population.get_profile(index_).nat == NatClass::public_address) {
+    mappings_[listening_mapping].socket = open_socket(listening_mapping);
+  }
+}
+
+void SocketHost::change_address(std::uint32_t change_count) {
+  address_ = context_.layout.get_host_address(index_, change_count);
+  close_mapping(listening_mapping);
+  open_listening_socket();
 }
 
 DelayQueue::Socket SocketHost::open_socket(MappingId mapping) {

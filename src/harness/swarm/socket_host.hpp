@@ -24,6 +24,7 @@ class SocketHost final : private HostPlatform {
     std::optional<Address> dialled_address;
   };
 
+  void open_listening_socket();
   DelayQueue::Socket open_socket(MappingId mapping);
   Mapping open_mapping(MappingId mapping, const Endpoint& destination);
   void handle_datagram(MappingId mapping, const runtime::ReceivedDatagram& datagram);
@@ -37,6 +38,7 @@ class SocketHost final : private HostPlatform {
                    ByteView datagram) override;
   void close_mapping(MappingId mapping) override;
   std::uint32_t get_public_ip() const override { return address_.ip; }
+  void change_address(std::uint32_t change_count) override;
   RecordSink& get_record_sink() override { return context_.recorder; }
   record::ProcessSampled& get_process_totals() override { return context_.recorder.get_totals(); }
   const crypto::Suite& get_suite() override { return context_.suite; }

@@ -80,6 +80,7 @@ enum class Stream : std::uint8_t {
   capacity,
   boot,
   busy_delay,
+  new_address,
   session_age,
   redial,
 };

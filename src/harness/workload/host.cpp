@@ -235,6 +235,10 @@ void Host::run_action(const Action& action) {
         copy_witness_state(platform.get_backup_store(), platform.get_state_store());
         device_.add_record(record::WitnessRolledBack{});
       }
+      if (action.changes_address) {
+        platform.change_address(++state.address_change_count);
+        device_.get_link().set_public_ip(platform.get_public_ip());
+      }
       if (--state.outage_count == 0) {
         start_peer(action.start_cause);
       }
@@ -285,7 +289,7 @@ void Host::start_peer(StartCause cause) {
                                      .nat = profile.nat,
                                      .has_state = has_state,
                                      .is_silent_dropper = profile.is_silent_dropper});
-  if (device_.get_state().boot_count == 1) {
+  if (device_.get_state().boot_count == 1 || device_.get_state().address_change_count > 0) {
     device_.add_record(describe_link(device_));
   }
   agent_.emplace(device_).start_peer(cause);
@@ -447,6 +451,7 @@ void Host::start_account_reader() {
   state = {.action_index = state.action_index,
            .boot_count = state.boot_count,
            .call_count = state.call_count,
+           .address_change_count = state.address_change_count,
            .is_account_reader = true};
   start_peer(StartCause::harness);
 }

@@ -15,6 +15,8 @@ struct HostState {
   std::uint32_t action_index = 0;
   std::uint32_t boot_count = 0;
   std::uint32_t call_count = 0;
+  /// The reboots at a new address so far.
+  std::uint32_t address_change_count = 0;
   ValueToken password = 0;
   /// Differs from `password` while the outcome of a change is unknown.
   ValueToken alternate_password = 0;

@@ -75,6 +75,9 @@ class HostPlatform : public Fabric {
  public:
   /// The IP address from which other hosts see this one.
   virtual std::uint32_t get_public_ip() const = 0;
+  /// Moves the stopped host to the address that it has after `change_count` changes. Packets to its
+  /// earlier addresses are lost.
+  virtual void change_address(std::uint32_t change_count) = 0;
   virtual RecordSink& get_record_sink() = 0;
   /// The host adds its traffic here; the runner records and resets the totals.
   virtual record::ProcessSampled& get_process_totals() = 0;
@@ -92,7 +95,7 @@ class HostPlatform : public Fabric {
   /// soon as the runner can and within 100 ms.
   virtual void send_message(DeviceIndex receiver, const HostMessage& message) = 0;
 
-  /// Returns the public host that listens on `address`, or no_device.
+  /// Returns the public host that listens or has listened on `address`, or no_device.
   virtual DeviceIndex find_host(const Address& address) const = 0;
 
   /// The peer is about to be destroyed. A runner may kill the process here, and construct a Host

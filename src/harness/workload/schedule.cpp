@@ -228,6 +228,10 @@ class ScheduleBuilder {
     const std::int64_t repeat_count = draw_in_range(random, event.repeat);
     SeededRandom boot_random(
         hash_integers(workload_.scenario.seed, Stream::boot, event_index_, host_));
+    const bool changes_address =
+        SeededRandom(
+            hash_integers(workload_.scenario.seed, Stream::new_address, event_index_, host_))
+            .draw_bernoulli(event.new_address_fraction);
     for (std::int64_t count = 0; count < repeat_count && time < workload_.measurement_end;
          ++count) {
       add_stop(time, StopCause::restart, event.graceful);
@@ -236,6 +240,7 @@ class ScheduleBuilder {
       const bool is_last = count + 1 == repeat_count || time + uptime >= workload_.measurement_end;
       add_boot_impairments(time, is_last ? Duration::max() : uptime, event, boot_random);
       add_start(time, StartCause::restart, loses_state);
+      actions_.back().changes_address = changes_address;
       time += uptime;
     }
   }

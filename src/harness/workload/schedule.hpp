@@ -34,6 +34,7 @@ struct Action {
   bool is_graceful = false;         ///< stop
   bool loses_state = false;         ///< start
   bool rolls_back_witness = false;  ///< start
+  bool changes_address = false;     ///< start
   std::uint32_t event_index = 0;
   /// Unless it is 0, the action happens only if this bit of HostState::victim_mask is set.
   std::uint64_t victim_bit = 0;

@@ -66,6 +66,7 @@ constexpr auto documented_limits = std::to_array<Limit>({
     {"event.0.fraction", "1", "1.01"},
     {"event.0.supernode_fraction", "1", "1.01"},
     {"event.0.lose_state_fraction", "1", "1.01"},
+    {"event.0.new_address_fraction", "1", "1.01"},
     {"event.0.region", "3", "4"},
     {"event.0.window", "24h", "24h1ms"},
     {"event.0.downtime", "24h", "24h1ms"},

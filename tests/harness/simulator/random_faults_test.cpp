@@ -37,6 +37,20 @@ TEST(RandomFaultsTest, OutagesCoverEveryNewFaultAndRollBackAtMostTwoWitnesses) {
                                      "region_split", "witness_rollback", "restart", "suspend"}));
 }
 
+TEST(RandomFaultsTest, StormsAreLargeAndHaveNewAddressesAndOutages) {
+  const Scenario base = parse_scenario("duration = '90s'", "test");
+  int outage_count = 0;
+  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+    const Scenario scenario =
+        draw_fault_scenario(base, seed, {.draws_settings = true, .is_storm_only = true});
+    EXPECT_GE(scenario.population.online, 3000);
+    EXPECT_GT(count_addresses_per_host(scenario), 1);
+    const auto* fault = std::get_if<DirectoryFaultEvent>(&scenario.events.back().action);
+    outage_count += fault != nullptr && fault->target >= DirectoryTarget::majority ? 1 : 0;
+  }
+  EXPECT_NEAR(outage_count, 10, 5);
+}
+
 TEST(RandomFaultsTest, StormsCoverTheirLimitsAndKeepOverrides) {
   const Scenario base = parse_scenario("duration = '90s'", "test");
   const DrawOptions options{

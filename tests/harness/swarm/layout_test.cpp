@@ -30,6 +30,25 @@ TEST(LayoutTest, LoopbackHostsHaveOwnAddressesInTheNetworksOfTheirRegion) {
   EXPECT_EQ(layout.find_host(deployment.get_replica_address(0)), no_device);
 }
 
+TEST(LayoutTest, NewAddressesAreUniqueAndLeadToTheirHost) {
+  const Workload workload = make_test_workload(
+      "[[event]]\nat = '1s'\nkind = 'restart'\nfraction = 0.3\ndowntime = '1s'\n"
+      "new_address_fraction = 0.5\n");
+  for (const Deployment& deployment :
+       {Deployment{.base_port = 24'000},
+        Deployment{.machine_ips = {0x7f00'0001, 0x7f00'0002, 0x7f00'0003}, .base_port = 7000}}) {
+    const Layout layout(deployment, {}, workload.scenario, workload.population);
+    std::set<Address> addresses;
+    for (DeviceIndex host = 0; host < workload.population.get_host_count(); ++host) {
+      for (std::uint32_t change_count = 0; change_count < 4; ++change_count) {
+        const Address address = layout.get_host_address(host, change_count);
+        ASSERT_TRUE(addresses.insert(address).second);
+        ASSERT_EQ(layout.find_host(address), host);
+      }
+    }
+  }
+}
+
 TEST(LayoutTest, EveryHostIsInExactlyOneProcessOfOneMachine) {
   const Workload workload = make_test_workload();
   const Deployment deployment{.machine_ips = {0x7f00'0001, 0x7f00'0002, 0x7f00'0003, 0x7f00'0004},

@@ -16,7 +16,8 @@ class TestPlatform final : public HostPlatform, public RecordSink {
  public:
   void send_packet(MappingId, const Endpoint&, Duration, ByteView) override { ++packet_count; }
   void close_mapping(MappingId) override {}
-  std::uint32_t get_public_ip() const override { return 0x7f10'0001; }
+  std::uint32_t get_public_ip() const override { return 0x7f10'0001 + address_change_count; }
+  void change_address(std::uint32_t change_count) override { address_change_count = change_count; }
   RecordSink& get_record_sink() override { return *this; }
   record::ProcessSampled& get_process_totals() override { return totals; }
   const crypto::Suite& get_suite() override { return crypto::get_sodium_suite(); }
@@ -50,6 +51,7 @@ class TestPlatform final : public HostPlatform, public RecordSink {
   std::vector<HostMessage> messages;
   int packet_count = 0;
   int erase_count = 0;
+  std::uint32_t address_change_count = 0;
 };
 
 struct TestHost {
@@ -87,6 +89,19 @@ TEST(HostTest, OverlappingOutagesMerge) {
   EXPECT_THAT(test.platform.list_times<record::Started>(), ElementsAre(25));
   EXPECT_EQ(test.platform.list_times<record::CommandSent>().front(), 25);
   EXPECT_EQ(test.platform.erase_count, 1);
+}
+
+TEST(HostTest, EachRebootAtANewAddressIsRecorded) {
+  TestHost test(
+      make_test_workload(format_restart("10s", "1s") + "repeat = 2\nnew_address_fraction = 1.0\n"));
+  test.run_until(1min);
+  std::vector<std::uint32_t> ips;
+  for (const Record& record : test.platform.records) {
+    if (const auto* link = std::get_if<record::LinkDescribed>(&record.body)) {
+      ips.push_back(link->ip);
+    }
+  }
+  EXPECT_THAT(ips, ElementsAre(0x7f10'0001, 0x7f10'0002, 0x7f10'0003));
 }
 
 TEST(HostTest, DrainWaitsForAHostThatHasYetToRestart) {
