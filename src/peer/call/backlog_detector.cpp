@@ -92,6 +92,12 @@ void BacklogDetector::add_packet(TimePoint now, const PathQuality& quality,
     window_.byte_count += frame.payload.size();
   }
   delay_min_ = std::min(delay_min_, quality.get_last_queue_delay());
+  if (quality.is_last_reordered()) {
+    // Its gap has counted it as sent and lost.
+    window_.lost_count -= std::min(window_.lost_count, 1U);
+    lost_packet_sum_ = std::max(lost_packet_sum_ - 1, 0.0);
+    return;
+  }
   const std::uint32_t lost_count = std::min(quality.get_last_lost_count(), counted_losses_max);
   window_.lost_count += lost_count;
   lost_packet_sum_ += lost_count;

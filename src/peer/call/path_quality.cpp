@@ -33,9 +33,10 @@ void PathQuality::add_packet(TimePoint now, std::uint32_t packet_number, Duratio
   base_delay_ = std::min(base_delay_, delay);
 
   last_lost_count_ = std::max(packet_number - 1, highest_packet_number_) - highest_packet_number_;
+  is_last_reordered_ = packet_number < highest_packet_number_;
   if (std::exchange(packet_time_, now) + loss_lifetime <= now) {
     loss_ = 0;
-  } else if (packet_number < highest_packet_number_) {
+  } else if (is_last_reordered_) {
     loss_ = std::max(loss_ - loss_gain, 0.0);  // It was counted as lost.
   } else {
     if (is_audio && last_lost_count_ > 0) {

@@ -27,6 +27,8 @@ class PathQuality {
   Duration get_last_queue_delay() const { return last_delay_ - base_delay_; }
   /// Returns the number of packets that are missing directly before the last one.
   std::uint32_t get_last_lost_count() const { return last_lost_count_; }
+  /// Returns whether the last packet fills a gap, and so has been counted as lost.
+  bool is_last_reordered() const { return is_last_reordered_; }
 
  private:
   Duration get_delay() const { return std::min(delay_min_, previous_delay_min_); }
@@ -34,6 +36,7 @@ class PathQuality {
   TimePoint packet_time_ = never;
   std::uint32_t highest_packet_number_ = 0;
   std::uint32_t last_lost_count_ = 0;
+  bool is_last_reordered_ = false;
   double loss_ = 0;
   /// The minimum over two windows shows a standing queue, and ignores jitter and TCP stalls.
   TimePoint window_start_ = never;
