@@ -110,10 +110,13 @@ groups:
         labels: {severity: warning}
         annotations: {summary: Over 1% of the users could not call without the directory.}
       - alert: WitnessLeaseEnding
-        # The second term continues the last scraped value while no replica answers.
+        # The second term continues the last scraped value while no replica answers. A provisional
+        # roster's leases of 420 s are exempt while they are renewed.
         expr: >-
           max(cedarline_directory_witness_lease_seconds
               and cedarline_directory_witness_coverage > 0) < 3600
+          unless (max(max_over_time(cedarline_directory_witness_lease_seconds[10m])) <= 420
+                  and max(cedarline_directory_witness_lease_seconds) > 240)
           or (max(max_over_time(cedarline:witness_lease_end:time[4h])) - time() < 3600
               unless on () cedarline_directory_witness_coverage)
         for: 1m

@@ -19,3 +19,5 @@ so only members that have reported short leases may be absent (`PredecessorsMemb
 ## Cost
 
 The 8 minutes start again at the `restore`.
+
+`status` at first went on to show 214 minutes for that wait. It now shows the short wait if the last roster is proven, and each predecessor has a late quorum (`StatusNamesTheShortWaitForAPredecessorWithoutAQuorum`).

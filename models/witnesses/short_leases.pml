@@ -16,6 +16,12 @@
  *   UNSIGNED_LEASE_KIND     a supernode presents a long lease as a short one
  *   IGNORED_OLD_MEMBER      the member of the old version need not have retired
  *   DOWNGRADED_MEMBER       a member keeps its key when it returns to the old version
+ *
+ * With PROVISIONAL, leases have no long part, the member of the old version gets none, and the
+ * roster expires after the short wait without any acknowledgement. Then these must fail too:
+ *   LONG_PROVISIONAL_LEASE  members keep a long lease
+ *   LEASED_OLD_MEMBER       the member of the old version gets a lease
+ *   RENEWED_BEFORE_EXPIRY   the expiry applies although a renewal has followed its proposal
  */
 
 #include "sets.inc"
@@ -57,6 +63,20 @@
 #else
 #define ARE_OLD_MEMBERS_RETIRED (!is_listed_as_old || HAS(acknowledgers, LAST))
 #endif
+#if defined(LONG_PROVISIONAL_LEASE) || defined(LEASED_OLD_MEMBER) || defined(RENEWED_BEFORE_EXPIRY)
+#define PROVISIONAL
+#endif
+#define IS_OLD_MEMBER (is_old && _pid == LAST)
+#if defined(PROVISIONAL) && !defined(LEASED_OLD_MEMBER)
+#define HAS_SHORT_LEASE (short_lease_left > 0 && !IS_OLD_MEMBER)
+#else
+#define HAS_SHORT_LEASE (short_lease_left > 0 || IS_OLD_MEMBER)
+#endif
+#if defined(PROVISIONAL) && !defined(LONG_PROVISIONAL_LEASE)
+#define HAS_LONG_VOUCHERS (COUNT(short_vouchers) >= VOUCHERS)
+#else
+#define HAS_LONG_VOUCHERS true
+#endif
 #define DECREMENT(value) value = (value > 0 -> value - 1 : 0)
 #define IS_LIAR (_pid < FAULTS)
 
@@ -64,6 +84,7 @@ byte retired, waiting, acknowledgers, signers, short_vouchers;
 /* Each renewal reaches every member, which is the worst case. */
 byte short_lease_left, permit_left, wait_left;
 bool is_old, is_listed_as_old, is_started, is_retiring, is_end_proposed, is_ended;
+bool is_expiry_proposed;
 
 active [N] proctype run_witness() {
 end_start:
@@ -74,8 +95,7 @@ end:
        permit_left > 0 && !HAS(retired, _pid) ->
        ADD(signers, _pid);
        waiting = waiting | (!IS_LIAR << _pid);
-       short_vouchers = short_vouchers |
-                        ((IS_LIAR || short_lease_left > 0 || (is_old && _pid == LAST)) << _pid)
+       short_vouchers = short_vouchers | ((IS_LIAR || HAS_SHORT_LEASE) << _pid)
      }
   :: d_step { is_retiring && !IS_LIAR -> ADD(retired, _pid) }
   :: d_step {
@@ -109,20 +129,29 @@ active proctype run_directory() {
   }
 end:
   do
-  :: d_step { MAY_RENEW -> short_lease_left = SHORT_LEASE; wait_left = WAIT }
+  :: d_step {
+       MAY_RENEW && !is_ended -> short_lease_left = SHORT_LEASE; wait_left = WAIT;
+#ifndef RENEWED_BEFORE_EXPIRY
+       is_expiry_proposed = false
+#endif
+     }
+#ifdef PROVISIONAL
+  :: d_step { wait_left == 0 -> is_expiry_proposed = true }
+#endif
   :: is_retiring = true
   :: d_step {
        COUNT(acknowledgers) >= W ||
        (COUNT(acknowledgers) >= W_LATE && wait_left == 0 && ARE_OLD_MEMBERS_RETIRED) ->
        is_end_proposed = true
      }
-  :: d_step { is_end_proposed -> is_ended = true }
+  :: d_step { is_end_proposed || is_expiry_proposed -> is_ended = true }
   od
 }
 
-#define IS_RINGING                 \
-  (permit_left > 0 &&              \
-   (COUNT(signers) >= R_EXTENDED || (COUNT(signers) >= R && COUNT(SHORT_VOUCHERS) >= VOUCHERS)))
+#define IS_RINGING                                            \
+  (permit_left > 0 &&                                         \
+   ((COUNT(signers) >= R_EXTENDED && HAS_LONG_VOUCHERS) ||    \
+    (COUNT(signers) >= R && COUNT(SHORT_VOUCHERS) >= VOUCHERS)))
 #define STALE_RING (IS_RINGING && is_ended)
 #define RING_BY_SMALL_QUORUM (IS_RINGING && COUNT(signers) == R && !is_old)
 #define RING_ON_LONG_LEASES (IS_RINGING && short_vouchers == 0)

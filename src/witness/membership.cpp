@@ -19,9 +19,10 @@ std::uint64_t Lease::offer_nonce(TimePoint now, Random& random) {
   return nonce_;
 }
 
-void Lease::handle_renewal(std::uint64_t nonce) {
+void Lease::handle_renewal(std::uint64_t nonce, bool is_provisional) {
   if (nonce != 0 && nonce == nonce_) {
-    expiry_ = nonce_time_ + lease_lifetime;
+    short_expiry_ = nonce_time_ + short_lease_lifetime;
+    expiry_ = is_provisional ? short_expiry_ : nonce_time_ + lease_lifetime;
     nonce_ = 0;
   }
 }

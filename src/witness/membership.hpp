@@ -13,18 +13,21 @@ class Lease {
  public:
   /// Returns the nonce that a renewal must name. The lease counts from its first return.
   std::uint64_t offer_nonce(TimePoint now, Random& random);
-  void handle_renewal(std::uint64_t nonce);
+  /// The lease of a provisional roster ends with its short part.
+  void handle_renewal(std::uint64_t nonce, bool is_provisional = false);
 
   /// Absent before this process's first renewal.
   std::optional<TimePoint> get_expiry() const { return expiry_; }
   Duration get_remaining_time(TimePoint now) const {
     return std::max(expiry_.value_or(now), now) - now;
   }
+  bool is_short(TimePoint now) const { return now < short_expiry_; }
 
  private:
   std::uint64_t nonce_ = 0;
   TimePoint nonce_time_;
   std::optional<TimePoint> expiry_;
+  TimePoint short_expiry_ = TimePoint::min();
 };
 
 /// Tracks the pages of a table until they cover a range.

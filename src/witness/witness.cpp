@@ -115,7 +115,7 @@ void Witness::handle_directive(TimePoint now, const Endpoint& source, std::size_
   }
   if (state.is_active(id, *membership)) {
     const bool was_loaded = state.is_loaded(id, *membership);
-    membership->lease.handle_renewal(directive.lease_nonce());
+    membership->lease.handle_renewal(directive.lease_nonce(), directive.is_provisional());
     if (membership->lease.get_expiry() && !std::exchange(membership->was_leased, true)) {
       store_.mark_changed();
     }
@@ -271,7 +271,7 @@ void Witness::handle_request(TimePoint now, const Endpoint& source, const Witnes
   const Duration lease_time = membership->lease.get_remaining_time(now);
   const WitnessAnswer answer{
       request.token, sign_attestation(environment_.suite, get_keys(), question, request.roster,
-                                      verdict, lease_time > 0s, !is_short_lease(lease_time))};
+                                      verdict, lease_time > 0s, !membership->lease.is_short(now))};
   const auto send_answer = [this, source, answer] {
     environment_.transport.send_in_class(source, encode_witness_answer(answer).get_view(),
                                          TrafficClass::call_setup);

@@ -296,6 +296,21 @@ tests:
       - series: 'cedarline_directory_witness_lease_seconds'
         values: 12600x10 stale
     promql_expr_test: *lease_ends_after_150m
+  - name: a provisional roster is renewed for 20 minutes
+    interval: 1m
+    input_series:
+      - series: 'cedarline_directory_witness_coverage'
+        values: 1x25
+      - series: 'cedarline_directory_witness_lease_seconds'
+        values: 360x20 300-60x4
+    promql_expr_test:
+      - expr: count(ALERTS{alertstate="firing", alertname=~"Witness.*"})
+        eval_time: 20m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing", alertname=~"Witness.*"})
+        eval_time: 24m
+        exp_samples:
+          - {labels: '{alertname="WitnessLeaseEnding"}', value: 1}
   - name: a roster loses most of its members
     interval: 1m
     input_series:

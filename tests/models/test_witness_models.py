@@ -16,6 +16,8 @@ CONFIGURATIONS = [
     ("certificates", "-DREQUESTS_MAX=4"),
     ("restores", "-DLEGACY_SESSION -DLOGINS_MAX=2 -DROSTERS_MAX=2"),
     ("resumes", ""),
+    ("short_leases", "-DPROVISIONAL"),
+    ("records", "-DPROVISIONAL"),
 ]
 # The model, the assertion of monitor.inc that must fail, and the variants.
 WEAKENED_RULES = [
@@ -39,7 +41,8 @@ WEAKENED_RULES = [
         "EARLIER_MISSING_TIME", "UNCONDITIONAL_EXPIRY", "REVIVED_ROSTER", "SHARED_LEASE"]),
     ("short_leases", "is_stale_ring", [
         "SMALL_LATE_OVERLAP", "NO_SHORT_WAIT", "NO_SHORT_PERMIT_MARGIN", "RENEWAL_AFTER_WAIT",
-        "UNSIGNED_LEASE_KIND", "IGNORED_OLD_MEMBER", "DOWNGRADED_MEMBER"]),
+        "UNSIGNED_LEASE_KIND", "IGNORED_OLD_MEMBER", "DOWNGRADED_MEMBER", "LONG_PROVISIONAL_LEASE",
+        "LEASED_OLD_MEMBER", "RENEWED_BEFORE_EXPIRY"]),
     ("certificates", "is_stale_ring", [
         "DUPLICATE_RELEASES", "RESUME_RELEASES", "SIGN_OUT_ENDS_FENCE", "REFUSAL_ENDS_FENCE",
         "UNNUMBERED_FENCE", "UNFENCED_REPLACEMENT"]),
@@ -56,7 +59,8 @@ WEAKENED_RULES = [
         "UNANNOUNCED_SUCCESSOR", "LAST_PREDECESSOR_ONLY", "UNVOUCHED_PROOF", "RETIRED_PROOF",
         "UNRETIRED_PREDECESSORS", "ROSTER_DURING_WAIT", "UNANNOUNCED_HANDOVER"]),
     ("records", "is_stale_ring", [
-        "IGNORED_RECORD", "UNHELD_LOGINS", "ADOPTED_WITHOUT_OTHERS", "LOST_RECORD"]),
+        "IGNORED_RECORD", "UNHELD_LOGINS", "ADOPTED_WITHOUT_OTHERS", "LOST_RECORD",
+        "UNRECORDED_LONG_LEASES"]),
 ]
 # States that must be reachable, so that no model is safe only because nothing happens in it.
 GOALS = [

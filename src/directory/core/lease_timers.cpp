@@ -61,17 +61,24 @@ void LeaseTimers::update_timers(TimePoint now, bool has_roster_change) {
   store_.put_value(get_store_key(), value);
 }
 
-Duration LeaseTimers::get_roster_wait(TimePoint now, std::uint64_t position) const {
+Duration LeaseTimers::compute_remaining_wait(TimePoint now, std::uint64_t position,
+                                             Duration wait) const {
   const auto match = timers_.find(position);
-  return match == timers_.end()
-             ? witness::lease_wait
-             : std::max(match->second.start_time + witness::lease_wait - now, Duration{});
+  return match == timers_.end() ? wait
+                                : std::max(match->second.start_time + wait - now, Duration{});
+}
+
+Duration LeaseTimers::get_roster_wait(TimePoint now, std::uint64_t position) const {
+  const auto roster = table_.get_rosters().find(position);
+  const bool is_provisional = position == history_position ? table_.has_only_provisional_rosters()
+                                                           : roster != table_.get_rosters().end() &&
+                                                                 roster->second.is_provisional();
+  return compute_remaining_wait(now, position,
+                                is_provisional ? witness::short_lease_wait : witness::lease_wait);
 }
 
 Duration LeaseTimers::get_short_wait(TimePoint now, std::uint64_t position) const {
-  return std::max(
-      get_roster_wait(now, position) - (witness::lease_wait - witness::short_lease_wait),
-      Duration{});
+  return compute_remaining_wait(now, position, witness::short_lease_wait);
 }
 
 }  // namespace cedarline::directory

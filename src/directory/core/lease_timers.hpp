@@ -18,11 +18,15 @@ class LeaseTimers {
   /// Follows each log entry.
   void update_timers(TimePoint now, bool has_roster_change);
 
-  /// Both return the rest of the lease wait, which is 0 once it is over.
+  /// Both return the rest of the lease wait, which is 0 once it is over. For provisional rosters it
+  /// is that of the short leases.
   Duration get_roster_wait(TimePoint now, std::uint64_t position) const;
   Duration get_history_wait(TimePoint now) const { return get_roster_wait(now, history_position); }
   /// The same for the short leases.
   Duration get_short_wait(TimePoint now, std::uint64_t position) const;
+  Duration get_short_history_wait(TimePoint now) const {
+    return get_short_wait(now, history_position);
+  }
 
  private:
   static constexpr std::uint64_t history_position = 0;
@@ -34,6 +38,7 @@ class LeaseTimers {
   };
 
   void match_table(TimePoint now);
+  Duration compute_remaining_wait(TimePoint now, std::uint64_t position, Duration wait) const;
 
   KeyValueStore& store_;
   const RosterTable& table_;

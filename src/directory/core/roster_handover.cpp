@@ -10,6 +10,13 @@ constexpr std::size_t adoptions_per_call_max = 16;
 
 }  // namespace
 
+bool has_proof_of_last_roster(const RosterMonitor& monitor) {
+  return monitor.count_members(&MemberState::attests_last) >= witness::fence_quorum &&
+         monitor.count_members([](const MemberState& member) {
+           return member.attests_last && member.had_lease_at_retirement;
+         }) >= witness::voucher_quorum;
+}
+
 std::optional<proto::RosterCommand> find_handover_command(TimePoint now,
                                                           const ReplicatedState& state,
                                                           const RosterMonitor& monitor) {
@@ -28,10 +35,7 @@ std::optional<proto::RosterCommand> find_handover_command(TimePoint now,
   }
   const std::size_t retired_count = monitor.count_members(&MemberState::has_retired);
   const std::size_t attesting_count = monitor.count_members(&MemberState::attests_last);
-  const std::size_t voucher_count = monitor.count_members([](const MemberState& member) {
-    return member.attests_last && member.had_lease_at_retirement;
-  });
-  if (attesting_count >= witness::fence_quorum && voucher_count >= witness::voucher_quorum) {
+  if (has_proof_of_last_roster(monitor)) {
     command.set_settle_last_roster(true);
     return table.list_predecessors(monitor.get_roster()).empty() ? std::optional(command)
                                                                  : std::nullopt;
@@ -40,12 +44,12 @@ std::optional<proto::RosterCommand> find_handover_command(TimePoint now,
     return member.has_retired || member.is_erased;
   };
   // No earlier history has renewed a lease since this one's wait began.
-  const bool are_short_leases_over = state.get_lease_timers().get_history_wait(now) <=
-                                     witness::lease_wait - witness::short_lease_wait;
+  const bool are_short_leases_over = state.get_lease_timers().get_short_history_wait(now) == 0s;
   const bool has_ended = monitor.count_members(has_stopped) >= witness::fence_quorum ||
                          (are_short_leases_over && monitor.has_late_quorum(has_stopped));
   // It stays while the proof may yet come from other members.
-  if (has_ended && retired_count - attesting_count > witness::faulty_members_max) {
+  if ((has_ended && retired_count - attesting_count > witness::faulty_members_max) ||
+      (are_short_leases_over && monitor.get_roster().is_provisional())) {
     command.set_end_roster(true);
     return command;
   }
@@ -58,6 +62,7 @@ std::optional<proto::RosterRecord> build_roster_record(const RosterTable& table)
   }
   proto::RosterRecord record;
   record.set_history_number(table.get_history_number());
+  record.set_has_only_provisional_rosters(table.has_only_provisional_rosters());
   for (const proto::LiveRoster& roster : table.get_rosters() | std::views::values) {
     *record.add_rosters() = roster;
   }
@@ -70,6 +75,7 @@ RecordAdoption::RecordAdoption(const RosterTable& table, std::optional<proto::Ro
     return;
   }
   has_earlier_record_ = true;
+  has_only_provisional_rosters_ = record->has_only_provisional_rosters();
   are_leases_over_ = record->waived_history_number() == table.get_history_number();
   const auto& rosters = record->rosters();
   for (auto latest = rosters.begin(); latest != rosters.end(); ++latest) {
@@ -86,7 +92,9 @@ RecordAdoption::RecordAdoption(const RosterTable& table, std::optional<proto::Ro
 }
 
 bool RecordAdoption::is_history_wait_missing() const {
-  return has_earlier_record_ && !are_leases_over_ && table_.get_last_roster_position() == 0;
+  return has_earlier_record_ && !are_leases_over_ &&
+         (table_.get_last_roster_position() == 0 ||
+          (table_.has_only_provisional_rosters() && !has_only_provisional_rosters_));
 }
 
 std::vector<proto::RosterCommand> RecordAdoption::list_commands() {
@@ -95,6 +103,8 @@ std::vector<proto::RosterCommand> RecordAdoption::list_commands() {
     if (!table_.get_unsettled_ranges().empty()) {
       commands.emplace_back().set_end_history_wait(true);
     }
+  } else if (is_history_wait_missing() && has_only_provisional_rosters_) {
+    commands.emplace_back().set_start_short_history_wait(true);
   } else if (is_history_wait_missing()) {
     commands.emplace_back().set_start_history_wait(true);
   } else {

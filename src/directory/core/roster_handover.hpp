@@ -5,6 +5,10 @@
 
 namespace cedarline::directory {
 
+/// Returns whether the members' acknowledgements show that the roster, of an earlier history, has
+/// had no successor.
+bool has_proof_of_last_roster(const RosterMonitor& monitor);
+
 /// Returns the command that the members' acknowledgements of the retirement allow, if any. The
 /// roster of `monitor` is of an earlier history.
 std::optional<proto::RosterCommand> find_handover_command(TimePoint now,
@@ -21,7 +25,8 @@ class RecordAdoption {
   /// A record of the table's own history has no effect.
   RecordAdoption(const RosterTable& table, std::optional<proto::RosterRecord> record);
 
-  /// Returns whether the network has had rosters, but the table does not know that yet.
+  /// Returns whether the network has had rosters, or extended leases, but the table does not know
+  /// that yet.
   bool is_history_wait_missing() const;
   /// Returns what is still to be proposed.
   std::vector<proto::RosterCommand> list_commands();
@@ -29,6 +34,7 @@ class RecordAdoption {
  private:
   const RosterTable& table_;
   bool has_earlier_record_ = false;
+  bool has_only_provisional_rosters_ = false;
   bool are_leases_over_ = false;
   std::vector<proto::RosterAdoption> adoptions_;
 };

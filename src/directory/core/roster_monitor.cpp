@@ -168,6 +168,7 @@ proto::Directive RosterMonitor::build_directive(std::size_t member_index,
   directive.set_member_index(static_cast<std::uint32_t>(member_index));
   directive.set_has_successor(has_successor_);
   directive.set_retirement_mark(retirement_mark_);
+  directive.set_is_provisional(roster_.is_provisional());
   directive.set_lease_nonce(members_[member_index].granted_lease_nonce);
   return directive;
 }
@@ -319,12 +320,14 @@ std::vector<UserId> RosterMonitor::handle_report(TimePoint now,
     record_table_progress(now, member, report);
     member.report_nonce = report.nonce();
     member.report_time = now;
-    member.lease_nonce = report.lease_nonce();
+    // Version 0.3 would take any lease for a full one.
+    member.lease_nonce =
+        report.has_short_leases() || !roster_.is_provisional() ? report.lease_nonce() : 0;
     if (member.granted_lease_nonce != member.lease_nonce) {
       member.granted_lease_nonce = 0;
     }
     member.lease_expiry = now + std::min<Duration>(std::chrono::seconds(report.lease_remaining_s()),
-                                                   witness::lease_lifetime);
+                                                   get_lease_lifetime());
     member.has_short_leases = report.has_short_leases();
     member.has_successor = report.has_successor();
     if (retirement_mark_ != 0 && report.retirement_mark() != 0) {
@@ -401,7 +404,7 @@ void RosterMonitor::handle_quorum_confirmation(TimePoint now) {
 bool RosterMonitor::needs_renewal(TimePoint now, std::uint32_t rank) {
   const auto is_due = [&](const MemberState& member) {
     return is_signing(member) && member.lease_nonce != 0 && member.granted_lease_nonce == 0 &&
-           member.lease_expiry < now + witness::lease_lifetime - witness::lease_renewal_interval;
+           member.lease_expiry < now + get_lease_lifetime() - witness::lease_renewal_interval;
   };
   const auto counts_for_fences = [&](const MemberState& member) {
     return is_signing(member) || member.is_erased;

@@ -163,6 +163,9 @@ class RosterMonitor {
   Duration get_remaining_lease(TimePoint now) const;
 
  private:
+  Duration get_lease_lifetime() const {
+    return roster_.is_provisional() ? witness::short_lease_lifetime : witness::lease_lifetime;
+  }
   proto::Directive build_directive(std::size_t member_index, std::uint64_t nonce) const;
   void add_directive(std::size_t member_index, proto::Directive directive,
                      std::vector<OutgoingDirective>& output) const;

@@ -34,6 +34,8 @@ constexpr Duration quorum_confirmation_timeout = 8s;
 constexpr Duration notice_source_age_max = 2min;
 /// A replica that has run this long has a role report of every candidate.
 constexpr Duration candidate_discovery_time = 90s;
+/// Peers that start together become reachable within this time, and the proven ones may be last.
+constexpr Duration provisional_roster_delay = 20s;
 /// A choice among a sample of this size holds the state's lock for about 1 ms.
 constexpr std::size_t options_max = 4096;
 /// Half of a map's limit, because a parent stays in it until both halves have a roster.
@@ -75,11 +77,12 @@ bool is_disqualified(const ReplicatedState& state, const MemberState& member) {
 }
 
 proto::RosterCommand build_creation(const ReplicatedState& state, const UserRange& range,
-                                    std::span<const MemberOption> members) {
+                                    std::span<const MemberOption> members, bool is_provisional) {
   proto::RosterCommand command;
   proto::RosterCreation& creation = *command.mutable_create_roster();
   creation.set_last_roster_position(state.get_rosters().get_last_roster_position());
   *creation.mutable_range() = encode_range(range);
+  creation.set_is_provisional(is_provisional);
   for (const MemberOption& option : members) {
     proto::RosterMember& member = *creation.add_members();
     *member.mutable_key() = as_string_view(option.candidate.key);
@@ -220,7 +223,8 @@ void RosterPlanner::track_unleased_rosters(TimePoint now, const RosterMonitors& 
 }
 
 std::vector<MemberOption> RosterPlanner::list_options(const View& view, const UserRange& range,
-                                                      const RosterMonitor* predecessor) const {
+                                                      const RosterMonitor* predecessor,
+                                                      bool is_provisional) const {
   const SupernodePool& pool = view.state.get_pool();
   absl::flat_hash_set<crypto::PublicKey> used_keys;
   for (const RosterMonitor& monitor : view.monitors | std::views::values) {
@@ -234,7 +238,13 @@ std::vector<MemberOption> RosterPlanner::list_options(const View& view, const Us
   std::vector<MemberOption> options;
   if (predecessor != nullptr) {
     for (const MemberOption& option : list_incumbents(view.now, view.state, *predecessor)) {
-      if (used_keys.insert(option.candidate.key).second) {
+      // A member of a provisional roster counts as proven only by a current report.
+      const WitnessCandidate* reported =
+          pool.get_witness_candidates().find_candidate(option.candidate.user);
+      const bool is_eligible = is_provisional || !predecessor->get_roster().is_provisional() ||
+                               (option.membership == Membership::incumbent && reported != nullptr &&
+                                !reported->is_unproven && pool.is_available(*reported));
+      if (used_keys.insert(option.candidate.key).second && is_eligible) {
         options.push_back(option);
       }
     }
@@ -243,8 +253,8 @@ std::vector<MemberOption> RosterPlanner::list_options(const View& view, const Us
   const std::size_t offset = hash_integers(view.now.time_since_epoch().count()) >> 32;
   for (std::size_t index = 0; index < candidates.size() && options.size() < options_max; ++index) {
     const WitnessCandidate& candidate = candidates[(offset + index) % candidates.size()];
-    if (pool.is_available(candidate) && !used_keys.contains(candidate.key) &&
-        !exclusions_.contains(candidate.key) &&
+    if (pool.is_available(candidate) && (is_provisional || !candidate.is_unproven) &&
+        !used_keys.contains(candidate.key) && !exclusions_.contains(candidate.key) &&
         is_login_current(view.state, candidate.user, candidate.login_epoch) &&
         !view.state.get_settings().is_banned(candidate.user, candidate.address)) {
       options.push_back({candidate});
@@ -255,7 +265,18 @@ std::vector<MemberOption> RosterPlanner::list_options(const View& view, const Us
 
 std::optional<proto::RosterCommand> RosterPlanner::plan_new_roster(const View& view,
                                                                    UserRange range) {
-  const std::vector<MemberOption> options = list_options(view, range, nullptr);
+  std::vector<MemberOption> options = list_options(view, range, nullptr, /*is_provisional=*/false);
+  const bool is_provisional = options.size() < witness::roster_size;
+  if (is_provisional) {
+    options = list_options(view, range, nullptr, is_provisional);
+    shortage_time_ = options.size() < witness::roster_size
+                         ? std::nullopt
+                         : std::optional(shortage_time_.value_or(view.now));
+    if (!shortage_time_ || view.now < *shortage_time_ + provisional_roster_delay) {
+      return std::nullopt;
+    }
+  }
+  shortage_time_.reset();
   // A full sample stands for a pool that has enough members for any number of shards.
   for (std::size_t needed_count = 2 * witness::roster_size;
        std::min(needed_count, options_max) <= options.size() && is_too_large(view.state, range);
@@ -264,7 +285,7 @@ std::optional<proto::RosterCommand> RosterPlanner::plan_new_roster(const View& v
   }
   const std::vector<MemberOption> members = select_members(options, witness::roster_size);
   return members.size() == witness::roster_size
-             ? std::optional(build_creation(view.state, range, members))
+             ? std::optional(build_creation(view.state, range, members, is_provisional))
              : std::nullopt;
 }
 
@@ -300,7 +321,12 @@ std::optional<proto::RosterCommand> RosterPlanner::review_roster(const View& vie
       view.state.get_rosters().list_predecessors(roster).size() >= predecessors_max) {
     return std::nullopt;
   }
-  const std::vector<MemberOption> options = list_options(view, own_range, &monitor);
+  std::vector<MemberOption> options =
+      list_options(view, own_range, &monitor, /*is_provisional=*/false);
+  const bool is_provisional = roster.is_provisional() && options.size() < witness::roster_size;
+  if (is_provisional) {
+    options = list_options(view, own_range, &monitor, is_provisional);
+  }
   const std::vector<MemberOption> members = select_members(options, witness::roster_size);
   const std::size_t new_count = count_options(members, Membership::none);
   const std::size_t failed_count = count_options(members, Membership::failed);
@@ -324,7 +350,8 @@ std::optional<proto::RosterCommand> RosterPlanner::review_roster(const View& vie
   }
   const bool splits = is_too_large(view.state, own_range) &&
                       count_options(options, Membership::none) >= 2 * witness::roster_size;
-  const bool is_improved = new_count >= large_improvement_size ||
+  const bool is_improved = is_provisional != roster.is_provisional() ||
+                           new_count >= large_improvement_size ||
                            (new_count >= small_improvement_size &&
                             count_serving_members(options) >= risky_member_count) ||
                            (age >= improvement_interval &&
@@ -339,7 +366,8 @@ std::optional<proto::RosterCommand> RosterPlanner::review_roster(const View& vie
       exclusions_[option.candidate.key] = view.now + exclusion_duration;
     }
   }
-  return build_creation(view.state, splits ? get_first_half(own_range) : own_range, members);
+  return build_creation(view.state, splits ? get_first_half(own_range) : own_range, members,
+                        is_provisional);
 }
 
 }  // namespace cedarline::directory

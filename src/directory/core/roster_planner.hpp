@@ -37,9 +37,10 @@ class RosterPlanner {
   std::optional<proto::RosterCommand> review_unleased_roster(const View& view,
                                                              const RosterMonitor& monitor);
   /// Returns the available peers that are in no roster that is to stay, and the members of
-  /// `predecessor`, which may be null.
+  /// `predecessor`, which may be null. Unproven peers are options only if `is_provisional`.
   std::vector<MemberOption> list_options(const View& view, const UserRange& range,
-                                         const RosterMonitor* predecessor) const;
+                                         const RosterMonitor* predecessor,
+                                         bool is_provisional) const;
 
   /// Until when each account is not chosen, because it has failed as a member.
   std::map<crypto::PublicKey, TimePoint> exclusions_;
@@ -49,6 +50,8 @@ class RosterPlanner {
   /// Of the rosters that have ended without a lease since the last that got one.
   int failure_count_ = 0;
   TimePoint next_creation_time_ = TimePoint::min();
+  /// Since when only unproven peers could complete a roster for a range without one.
+  std::optional<TimePoint> shortage_time_;
 };
 
 /// Returns the parts of the roster's range that no later roster for which `counts` holds has.

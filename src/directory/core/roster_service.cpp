@@ -27,8 +27,10 @@ constexpr Rate notice_rate{.units_per_second = 400, .burst_units = 800};
 
 bool is_usable(TimePoint now, const RosterMonitor& monitor) {
   const Duration lease_time = monitor.get_remaining_lease(now);
-  const std::size_t quorum = witness::is_short_lease(lease_time) ? witness::permit_quorum
-                                                                 : witness::extended_permit_quorum;
+  const std::size_t quorum =
+      monitor.get_roster().is_provisional() || witness::is_short_lease(lease_time)
+          ? witness::permit_quorum
+          : witness::extended_permit_quorum;
   return !monitor.get_roster().is_retiring() &&
          monitor.get_lease_age(now) >= witness::publication_time_min &&
          monitor.count_signers() >= quorum && lease_time > 0s;
@@ -51,6 +53,32 @@ Duration compute_blocked_time(TimePoint now, const LeaseTimers& timers,
   return monitor.has_late_quorum(can_acknowledge)
              ? std::min(wait, timers.get_short_wait(now, position) + retirement_time)
              : wait;
+}
+
+/// Returns how long earlier histories block takeovers if no absent member returns.
+Duration compute_history_wait(TimePoint now, const ReplicatedState& state,
+                              const RosterMonitors& monitors) {
+  const RosterTable& table = state.get_rosters();
+  const auto ends_with_short_leases = [&](const proto::LiveRoster* roster) {
+    const auto monitor = monitors.find(roster->position());
+    return roster->is_provisional() ||
+           (monitor != monitors.end() && monitor->second.has_late_quorum(can_acknowledge));
+  };
+  std::vector<UserRange> proven_ranges;
+  for (const RosterMonitor& monitor : monitors | std::views::values) {
+    if (has_proof_of_last_roster(monitor) &&
+        std::ranges::all_of(table.list_predecessors(monitor.get_roster()),
+                            ends_with_short_leases)) {
+      proven_ranges.push_back(get_range(monitor.get_roster()));
+    }
+  }
+  const LeaseTimers& timers = state.get_lease_timers();
+  return std::ranges::all_of(
+             table.get_unsettled_ranges(),
+             [&](const UserRange& range) { return subtract_ranges(range, proven_ranges).empty(); })
+             ? std::min(timers.get_history_wait(now),
+                        timers.get_short_history_wait(now) + 2 * maintenance_interval)
+             : timers.get_history_wait(now);
 }
 
 std::uint32_t round_up_to_seconds(Duration duration) {
@@ -420,7 +448,7 @@ void RosterService::maintain_rosters(TimePoint now) {
   propose_commands(now, adoption_.list_commands());
   propose_commands(now,
                    list_implied_erasures(monitors_, state_.get_pool().get_witness_candidates()));
-  if (!table_.get_unsettled_ranges().empty() &&
+  if (!table_.get_unsettled_ranges().empty() && !adoption_.is_history_wait_missing() &&
       state_.get_lease_timers().get_history_wait(now) == 0s) {
     proto::RosterCommand command;
     command.set_end_history_wait(true);
@@ -524,7 +552,7 @@ void RosterService::update_status(TimePoint now) {
   const LeaseTimers& timers = state_.get_lease_timers();
   std::vector<UserRange> covered_ranges;
   std::vector<UserRange> blocked_ranges = table_.get_unsettled_ranges();
-  Duration wait = blocked_ranges.empty() ? 0s : timers.get_history_wait(now);
+  Duration wait = blocked_ranges.empty() ? 0s : compute_history_wait(now, state_, monitors_);
   std::optional<Duration> lease;
   const auto counts = std::bind_front(is_usable, now);
   for (const auto& [position, monitor] : monitors_) {

@@ -172,9 +172,16 @@ bool RosterTable::apply_command(const proto::RosterCommand& command) {
     settle_range({});
     return true;
   }
-  if (command.has_start_history_wait() && summary_.last_roster_position() == 0) {
+  if ((command.has_start_history_wait() || command.has_start_short_history_wait()) &&
+      summary_.last_roster_position() == 0) {
+    summary_.set_has_only_provisional_rosters(command.has_start_short_history_wait());
     add_position();
     update_unsettled_ranges();
+    return true;
+  }
+  if (command.has_start_history_wait() && has_only_provisional_rosters()) {
+    summary_.clear_has_only_provisional_rosters();
+    store_record(summary_number, summary_);
     return true;
   }
   if (command.has_adopt_rosters() && is_news(command.adopt_rosters())) {
@@ -232,6 +239,9 @@ bool RosterTable::create_roster(const proto::RosterCreation& creation) {
       !is_well_formed(creation) || !is_settled(decode_range(creation.range()))) {
     return false;
   }
+  summary_.set_has_only_provisional_rosters(
+      creation.is_provisional() &&
+      (summary_.last_roster_position() == 0 || has_only_provisional_rosters()));
   if (summary_.last_roster_position() == 0) {
     summary_.set_settled_history_number(history_number_);
     *summary_.add_settled_ranges() = encode_range({});
@@ -242,6 +252,7 @@ bool RosterTable::create_roster(const proto::RosterCreation& creation) {
   roster.set_position(position);
   *roster.mutable_range() = creation.range();
   *roster.mutable_members() = creation.members();
+  roster.set_is_provisional(creation.is_provisional());
   store_record(position, roster);
   return true;
 }

@@ -69,6 +69,7 @@ class RosterTable {
 
   std::uint32_t get_history_number() const { return history_number_; }
   std::uint64_t get_last_roster_position() const { return summary_.last_roster_position(); }
+  bool has_only_provisional_rosters() const { return summary_.has_only_provisional_rosters(); }
   const Rosters& get_rosters() const { return rosters_; }
   const FloorJournal& get_journal() const { return journal_; }
   const absl::btree_map<UserId, Fence>& get_fences() const { return fences_; }

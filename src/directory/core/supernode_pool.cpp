@@ -102,6 +102,7 @@ void SupernodePool::update_witness_candidate(const Member& member,
   }
   candidate.address = member.address;
   candidate.role = member.is_unreachable ? Role::client : member.role;
+  candidate.is_unproven = member.role == Role::client;
   candidate.uptime = uptimes_.get_uptime(member.user);
   candidate.report_time = time_;
   witness_candidates_.add_candidate(candidate);
@@ -276,7 +277,8 @@ bool SupernodePool::is_available(const Address& address) const {
 bool SupernodePool::is_available(const WitnessCandidate& candidate) const {
   const Duration age = time_ - candidate.report_time;
   return ((candidate.role == Role::supernode && age <= report_overdue_age) ||
-          (candidate.role == Role::candidate && age <= partner_report_lifetime)) &&
+          ((candidate.role == Role::candidate || candidate.is_unproven) &&
+           age <= partner_report_lifetime)) &&
          get_listing(candidate.address) != Listing::evicted;
 }
 

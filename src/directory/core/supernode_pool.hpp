@@ -71,7 +71,7 @@ class SupernodePool {
   Listing get_listing(const Address& address) const;
   Duration get_observed_uptime(UserId user) const { return uptimes_.get_uptime(user); }
   const WitnessCandidates& get_witness_candidates() const { return witness_candidates_; }
-  /// Returns whether it has reported on time, as a candidate or a supernode that is not evicted.
+  /// Returns whether it has reported on time, is reachable, and is neither draining nor evicted.
   bool is_available(const WitnessCandidate& candidate) const;
   std::uint64_t get_primary_client_count() const { return primary_client_count_; }
   /// Returns whether that count shows the demand, because most supernodes have reported free slots.

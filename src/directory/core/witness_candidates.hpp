@@ -26,6 +26,8 @@ struct WitnessCandidate {
   std::uint64_t state_location = 0;
   /// Of the session that has offered the key; 0 if it is unknown.
   std::uint32_t login_epoch = 0;
+  /// It is reachable, but lacks the uptime of a candidate. Only a provisional roster takes it.
+  bool is_unproven = false;
 };
 
 /// One entry for each account. A full table tends to keep the longest uptimes.

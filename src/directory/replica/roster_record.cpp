@@ -37,6 +37,9 @@ void record_witness_leases(const std::filesystem::path& runtime_directory, std::
   }
   record = record.value_or(proto::RosterRecord());
   record->set_waived_history_number(leases == WitnessLeases::none ? history_number : 0);
+  if (leases == WitnessLeases::possible) {
+    record->clear_has_only_provisional_rosters();
+  }
   write_roster_record(runtime_directory, network_id, *std::move(record));
 }
 

@@ -1,5 +1,6 @@
 #include "supernode/election/role_reporter.hpp"
 
+#include "protocol/witness/constants.hpp"
 #include "supernode/election/report_intervals.hpp"
 
 namespace cedarline::supernode {
@@ -15,14 +16,20 @@ constexpr Duration silence_timeout = 950ms;
 constexpr Duration retry_delay_min = 1s;
 constexpr int retry_exponent_max = 5;
 
-Duration get_report_interval(Role role) {
+/// With fewer candidates, a roster may need unproven peers.
+constexpr std::size_t sufficient_candidate_count = 2 * witness::roster_size;
+
+}  // namespace
+
+Duration RoleReporter::get_report_interval(Role role) const {
   if (role == Role::supernode) {
     return supernode_report_interval;
   }
-  return role == Role::client ? client_report_interval : candidate_report_interval;
+  const bool is_needed_as_witness =
+      has_offered_witness_key_ && sample_.candidate_count < sufficient_candidate_count;
+  return role == Role::client && !is_needed_as_witness ? client_report_interval
+                                                       : candidate_report_interval;
 }
-
-}  // namespace
 
 bool RoleReporter::is_report_due(TimePoint now, Role role, bool needs_sample) const {
   const Duration interval = needs_sample ? sample_interval : get_report_interval(role);
@@ -33,6 +40,7 @@ bool RoleReporter::is_report_due(TimePoint now, Role role, bool needs_sample) co
 
 void RoleReporter::send_report(TimePoint now, const overlay::RoleReport& report) {
   listing_queries_ = report.listing_queries;
+  has_offered_witness_key_ = report.witness_key.has_value();
   is_request_open_ = true;
   report_time_ = now;
   unanswered_since_ = std::min(unanswered_since_, now);

@@ -45,6 +45,7 @@ class RoleReporter {
   std::optional<std::uint32_t> count_candidates(std::size_t cached_count) const;
 
  private:
+  Duration get_report_interval(Role role) const;
   void handle_result(TimePoint now, Role role, Result<overlay::PoolSample> result);
 
   overlay::DirectoryService& directory_;
@@ -63,6 +64,7 @@ class RoleReporter {
   std::uint32_t request_count_ = 0;
   std::uint8_t failure_count_ = 0;
   bool is_request_open_ = false;
+  bool has_offered_witness_key_ = false;
 };
 
 }  // namespace cedarline::supernode

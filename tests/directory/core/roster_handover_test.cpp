@@ -242,6 +242,17 @@ TEST_F(RosterHandoverTest, PredecessorWithoutAQuorumEndsAfterTheShortLeases) {
   EXPECT_TRUE(try_sign_in("ann", 1min));
 }
 
+TEST_F(RosterHandoverTest, StatusNamesTheShortWaitForAPredecessorWithoutAQuorum) {
+  add_roster();
+  lose_twelve_members();
+  cluster.restore_backup(cluster.create_backup());
+  network.run_for(1min);
+  const Duration stated_wait = std::chrono::seconds(get_status().blocked_remaining_s);
+  ASSERT_LT(stated_wait, 8min);
+  EXPECT_FALSE(try_sign_in("ann", stated_wait - 30s));
+  EXPECT_TRUE(try_sign_in("ann", 1min));
+}
+
 // The lost log may have granted that member a lease of version 0.3.
 TEST_F(RosterHandoverTest, PredecessorsMemberThatHasNeverAnsweredMustRetire) {
   add_witnesses(witness::roster_size);

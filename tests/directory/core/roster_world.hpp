@@ -125,7 +125,9 @@ class ScriptedWitness final : public Node {
                          directory::proto::WitnessReport& report) {
     Membership& member = memberships[{directive.history_number(), directive.roster_position()}];
     if (member.lease_nonce != 0 && directive.lease_nonce() == member.lease_nonce) {
-      member.lease_expiry = member.nonce_time + witness::lease_lifetime;
+      member.lease_expiry =
+          member.nonce_time +
+          (directive.is_provisional() ? witness::short_lease_lifetime : witness::lease_lifetime);
       member.lease_nonce = 0;
     }
     if (member.lease_nonce == 0) {
