@@ -88,8 +88,26 @@ bool DirectoryClient::update_replicas(TimePoint now) {
   return true;
 }
 
-void DirectoryClient::restart_requests(TimePoint now) {
+void DirectoryClient::refill_budget() {
   budget_.refill();
+  outage_limiter_.refill();
+}
+
+void DirectoryClient::set_route(TimePoint now, const overlay::NoticeRoute& route) {
+  outage_limiter_.set_route(route);
+  if (route.state != overlay::NoticeRoute::State::intact) {
+    return;
+  }
+  for (auto& [id, exchange] : exchanges_) {
+    if (std::exchange(exchange.is_limited, false) &&
+        exchange.request.key.type != DatagramType::probe_request) {
+      restart_request(now, id);
+    }
+  }
+}
+
+void DirectoryClient::restart_requests(TimePoint now) {
+  refill_budget();
   for (const auto& [id, exchange] : exchanges_) {
     if (exchange.request.key.type != DatagramType::probe_request) {
       restart_request(now, id);
@@ -99,7 +117,7 @@ void DirectoryClient::restart_requests(TimePoint now) {
 
 bool DirectoryClient::is_outage_confirmed(TimePoint now) const {
   return context_.config.policy.jittered_backoff &&
-         route_state_ == overlay::NoticeRoute::State::directory_silent &&
+         get_route_state() == overlay::NoticeRoute::State::directory_silent &&
          timeout_time_ > now - outage_evidence_lifetime;
 }
 
@@ -279,10 +297,24 @@ void DirectoryClient::run_step(TimePoint now, Exchange& exchange) {
     return;
   }
   for (const Path& path : list_paths(now, exchange, step)) {
+    if (!try_pass_outage_limiter(now, path)) {
+      exchange.is_limited = true;
+      continue;
+    }
     // A sign-in proves with a new cookie that it is still waiting.
     transmit_request(now, exchange, path, exchange.request.requires_direct_udp ? udp_cookie_ : 0);
     budget_.consume_unit(now, is_background);
   }
+}
+
+bool DirectoryClient::try_pass_outage_limiter(TimePoint now, const Path& path) {
+  if (!context_.config.policy.jittered_backoff) {
+    return true;
+  }
+  const bool is_tcp_fallback =
+      path.protocol == Protocol::tcp && context_.links.get_preferred_protocol() == Protocol::udp;
+  return (!is_tcp_fallback || outage_limiter_.try_consume_tcp_fallback(now)) &&
+         outage_limiter_.try_consume_datagram(now);
 }
 
 std::vector<DirectoryClient::Path> DirectoryClient::list_paths(TimePoint now, Exchange& exchange,
@@ -321,7 +353,7 @@ std::vector<Address> DirectoryClient::select_tunnels(TimePoint now, const Exchan
     return sample_supernodes_(1);
   }
   if (const overlay::AddressList& attachments = attachments_->get_attachments();
-      route_state_ == overlay::NoticeRoute::State::intact && !attachments.empty()) {
+      get_route_state() == overlay::NoticeRoute::State::intact && !attachments.empty()) {
     return {attachments[(exchange.tunnel_step_count - 1) % attachments.size()]};
   }
   if (!exchange.request.is_background ||
@@ -629,6 +661,7 @@ void DirectoryClient::prefer_path(TimePoint now, const Transmission& transmissio
   preferred_tunnel_ = path.tunnel;
   timeout_time_ = TimePoint::min();
   budget_.handle_answer(now);
+  outage_limiter_.refill();
   if (!path.tunnel) {
     replica_rtts_[path.replica_index].add_sample(now - transmission.time);
     learn_protocol(now, path.protocol);

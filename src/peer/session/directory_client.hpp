@@ -9,6 +9,7 @@
 #include "base/rate_limiter.hpp"
 #include "base/rtt_estimator.hpp"
 #include "overlay/services.hpp"
+#include "peer/session/outage_limiter.hpp"
 #include "peer/session/replica_choice.hpp"
 #include "peer/session/retransmission_budget.hpp"
 #include "peer/session/schedule.hpp"
@@ -95,13 +96,13 @@ class DirectoryClient final : private link::Handler {
     attachments_ = &attachments;
   }
   bool has_attachment_service() const { return attachments_ != nullptr; }
-  overlay::NoticeRoute::State get_route_state() const { return route_state_; }
-  void set_route_state(overlay::NoticeRoute::State state) { route_state_ = state; }
+  overlay::NoticeRoute::State get_route_state() const { return outage_limiter_.get_route_state(); }
+  void set_route(TimePoint now, const overlay::NoticeRoute& route);
   /// Returns whether the primary supernode finds the directory silent, and so did this device's
   /// latest request, which is recent. A background request may then be omitted.
   bool is_outage_confirmed(TimePoint now) const;
   /// For a new path: the transmissions on the old one have loaded nobody.
-  void refill_budget() { budget_.refill(); }
+  void refill_budget();
 
   std::vector<Address> sample_supernodes(std::size_t count) { return sample_supernodes_(count); }
   /// Calls `callback` for the handshake and for the response, and never if neither arrives.
@@ -161,6 +162,8 @@ class DirectoryClient final : private link::Handler {
     bool is_redirected = false;
     bool is_key_rejected = false;
     bool is_history_offered = false;
+    /// Whether the OutageLimiter has omitted a transmission.
+    bool is_limited = false;
     std::uint32_t replica_rotation = 0;
     std::uint8_t tunnel_step_count = 0;
     /// Observer::count_routed_sends before the first transmission of a write.
@@ -183,6 +186,7 @@ class DirectoryClient final : private link::Handler {
   std::int64_t get_distance(std::uint8_t replica_index) const;
   Duration get_step_timeout(const Exchange& exchange) const;
   void run_step(TimePoint now, Exchange& exchange);
+  bool try_pass_outage_limiter(TimePoint now, const Path& path);
   std::vector<Path> list_paths(TimePoint now, Exchange& exchange, const TransmissionStep& step);
   std::vector<Address> select_tunnels(TimePoint now, const Exchange& exchange);
   void transmit_request(TimePoint now, Exchange& exchange, const Path& path, std::uint64_t cookie);
@@ -228,6 +232,7 @@ class DirectoryClient final : private link::Handler {
   /// Of the latest request that got no answer, until a replica serves or refuses another.
   TimePoint timeout_time_ = TimePoint::min();
   RetransmissionBudget budget_;
+  OutageLimiter outage_limiter_;
   RateLimiter tunnel_limiter_;
 
   absl::InlinedVector<RttEstimator, 3> replica_rtts_;
@@ -237,7 +242,6 @@ class DirectoryClient final : private link::Handler {
   /// Set while the last reply came through this supernode.
   std::optional<Address> preferred_tunnel_;
   std::uint8_t preferred_replica_index_;
-  overlay::NoticeRoute::State route_state_ = overlay::NoticeRoute::State::detached;
   /// Until the next reply. An isolated replica answers only probes, so it gets one more request.
   bool is_preference_from_probe_ = false;
 };

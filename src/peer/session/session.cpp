@@ -455,7 +455,7 @@ void Session::handle_notice_route_changed(TimePoint now, const overlay::NoticeRo
       !(sign_in_.is_resuming() && is_session_reported())) {
     sign_in_.expedite_attempt(now);
   }
-  client_.set_route_state(route.state);
+  client_.set_route(now, route);
 }
 
 // The directory has answered the resume, so a renewal that found it silent need not back off.

@@ -67,8 +67,8 @@ TEST_F(SilentDirectoryTest, PollsAndResumesOfAnOutageShareOneBudget) {
   EXPECT_LE(replica_datagram_count, 220);
 }
 
-// journal/results/flash-at-full-size.md: such connections keep the replicas' links full.
-TEST_F(SilentDirectoryTest, ExpectedFailureDeviceWithWorkingUdpStopsDiallingSilentReplicas) {
+// Such connections would keep the replicas' links full.
+TEST_F(SilentDirectoryTest, DeviceWithWorkingUdpStopsDiallingSilentReplicas) {
   start_network(4);
   for (std::uint32_t index = 0; index < cluster.replicas.size(); ++index) {
     cluster.kill_replica(index);
