@@ -50,6 +50,14 @@ Rate compute_unshared_login_rate(std::uint32_t supernode_count) {
   return {.units_per_second = rate, .burst_units = rate};
 }
 
+/// Returns the time between two of a replica's retransmissions of the notices of resumes. A storm
+/// has one for each client, and a replica whose link they fill loses their acknowledgements.
+Duration compute_resume_retry_interval(std::uint32_t supernode_count) {
+  constexpr double rate_min = 100;
+  constexpr double rate_per_supernode = 2;
+  return from_seconds(1 / std::max(rate_min, rate_per_supernode * supernode_count));
+}
+
 std::optional<Address> select_address(const AddressSample& sample, Random& random) {
   return sample.empty() ? std::nullopt : std::optional(sample[random.draw_below(sample.size())]);
 }
@@ -84,6 +92,7 @@ bool TakeoverNotifier::handle_entry(TimePoint now, std::span<const BatchHeader> 
       sender.takeovers.pop_front();
     }
   }
+  resume_retry_interval_ = compute_resume_retry_interval(state_.get_pool().get_supernode_count());
   const bool is_replay = !takeovers.empty() && !state_.get_clock().is_log_current(now);
   for (const Takeover& takeover : takeovers) {
     if (is_replay && !takeover.sender_index) {
@@ -107,7 +116,7 @@ bool TakeoverNotifier::handle_entry(TimePoint now, std::span<const BatchHeader> 
 void TakeoverNotifier::add_shared_login(TimePoint now, Takeover takeover,
                                         std::uint8_t sender_index) {
   for (const Address& supernode : decode_hint(std::exchange(takeover.hint, {}))) {
-    add_to_batch(now + batch_delay, supernode, takeover.session, false);
+    add_to_batch(now + batch_delay, supernode, takeover, false);
   }
   if (sender_index == replica_index_) {
     add_takeover(now, takeover);
@@ -163,17 +172,17 @@ TakeoverNotifier::Delivery* TakeoverNotifier::add_delivery(TimePoint send_time,
 
 void TakeoverNotifier::add_to_batches(TimePoint send_time, const Takeover& takeover) {
   for (const Address& supernode : decode_hint(takeover.hint)) {
-    add_to_batch(send_time, supernode, takeover.session, false);
+    add_to_batch(send_time, supernode, takeover, false);
   }
   if (takeover.lookup_supernode != Address{}) {
-    add_to_batch(send_time, takeover.lookup_supernode, takeover.session, true);
+    add_to_batch(send_time, takeover.lookup_supernode, takeover, true);
   } else {
     add_delivery(send_time, std::nullopt, {std::nullopt, {takeover.session}});
   }
 }
 
 void TakeoverNotifier::add_to_batch(TimePoint send_time, const Address& supernode,
-                                    const NewSession& session, bool needs_lookup) {
+                                    const Takeover& takeover, bool needs_lookup) {
   const auto open = open_batches_.find(supernode.to_integer());
   const auto match =
       open == open_batches_.end() ? deliveries_.end() : deliveries_.find(open->second);
@@ -186,7 +195,8 @@ void TakeoverNotifier::add_to_batch(TimePoint send_time, const Address& supernod
     open_batches_[supernode.to_integer()] = batch->nonce;
   }
   batch->lookup_mask |= static_cast<std::uint64_t>(needs_lookup) << batch->notice.sessions.size();
-  batch->notice.sessions.push_back(session);
+  batch->notice.sessions.push_back(takeover.session);
+  batch->has_login |= !takeover.sender_index;
 }
 
 void TakeoverNotifier::replace_silent_senders(TimePoint now) {
@@ -261,10 +271,20 @@ bool TakeoverNotifier::has_unacknowledged_lookup(const NewSession& session) cons
 
 void TakeoverNotifier::reassign_lookups(TimePoint now, const Delivery& batch) {
   for (std::size_t index = 0; index < batch.notice.sessions.size(); ++index) {
-    if (((batch.lookup_mask >> index) & 1) != 0) {
-      add_delivery(now, std::nullopt, {std::nullopt, {batch.notice.sessions[index]}});
+    if (((batch.lookup_mask >> index) & 1) == 0) {
+      continue;
+    }
+    if (const TimePoint time = reserve_resume_retry(now, batch.expiry); time < batch.expiry) {
+      add_delivery(time, std::nullopt, {std::nullopt, {batch.notice.sessions[index]}});
     }
   }
+}
+
+TimePoint TakeoverNotifier::reserve_resume_retry(TimePoint now, TimePoint expiry) {
+  if (resume_retry_time_ < expiry) {
+    resume_retry_time_ = std::max(resume_retry_time_, now) + resume_retry_interval_;
+  }
+  return std::min(resume_retry_time_, expiry);
 }
 
 // `delivery` is a copy, because the table may move the original.
@@ -287,8 +307,11 @@ void TakeoverNotifier::prepare_transmission(TimePoint now, Delivery& delivery) {
                           delivery.transmission_count > 0 &&
                           delivery.transmission_count < partner_transmissions_max &&
                           partner_limiter_.try_consume(now, partner_rate);
-  schedule_.emplace(now + retransmission_backoff.get_limit(delivery.transmission_count / 2),
-                    delivery.nonce);
+  TimePoint retry_time = now + retransmission_backoff.get_limit(delivery.transmission_count / 2);
+  if (!delivery.notice.recipient && !delivery.has_login) {
+    retry_time = std::max(retry_time, reserve_resume_retry(now, delivery.expiry));
+  }
+  schedule_.emplace(retry_time, delivery.nonce);
   Delivery& stored = deliveries_.at(delivery.nonce);
   stored.lookup_mask = delivery.lookup_mask;
   stored.send_time = now;

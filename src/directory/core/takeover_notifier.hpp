@@ -60,6 +60,8 @@ class TakeoverNotifier {
     bool is_awaited = false;
     /// This transmission also goes to an eligible peer that does not serve.
     bool uses_partner = false;
+    /// Of a batch: it holds more than the notices of resumes.
+    bool has_login = false;
   };
 
   /// The highest is taken first: whether it is of a login or a call, its expiry, and its nonce.
@@ -81,6 +83,8 @@ class TakeoverNotifier {
   void release_grant(Delivery& delivery);
   /// Moves the lookups of a batch whose supernode is silent to deliveries of their own.
   void reassign_lookups(TimePoint now, const Delivery& batch);
+  /// Returns the next free time for a retransmission of resumes' notices, or `expiry` if earlier.
+  TimePoint reserve_resume_retry(TimePoint now, TimePoint expiry);
   void prepare_transmission(TimePoint now, Delivery& delivery);
   Bytes sign_notice(const TakeoverNotice& notice) const;
   void add_takeover(TimePoint now, const Takeover& takeover);
@@ -88,7 +92,7 @@ class TakeoverNotifier {
   void add_shared_login(TimePoint now, Takeover takeover, std::uint8_t sender_index);
   void add_old_takeover(TimePoint now, const Takeover& takeover);
   void add_to_batches(TimePoint send_time, const Takeover& takeover);
-  void add_to_batch(TimePoint send_time, const Address& supernode, const NewSession& session,
+  void add_to_batch(TimePoint send_time, const Address& supernode, const Takeover& takeover,
                     bool needs_lookup);
   void replace_silent_senders(TimePoint now);
   std::vector<Delivery> collect_due_deliveries(TimePoint now);
@@ -119,6 +123,9 @@ class TakeoverNotifier {
   std::deque<Takeover> old_takeovers_;
   TimePoint old_takeover_time_ = TimePoint::min();
   Duration old_takeover_interval_{};
+  /// The latest time that a retransmission of the notices of resumes has reserved.
+  TimePoint resume_retry_time_ = TimePoint::min();
+  Duration resume_retry_interval_{};
 };
 
 }  // namespace cedarline::directory

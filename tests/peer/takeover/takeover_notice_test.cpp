@@ -434,6 +434,31 @@ TEST_F(TakeoverNoticeTest, RestartedReplicasSendEachSupernodeOfALargerPoolFewerO
   EXPECT_LT(notice_count / supernode_count, 40);
 }
 
+// Acknowledgements are lost if a replica's link is full, and the notices would then keep it full.
+TEST_F(TakeoverNoticeTest, RetransmissionsOfResumeNoticesDoNotGrowWithTheResumes) {
+  std::vector<SessionDevice*> wave;
+  for (int index = 0; index < 100; ++index) {
+    const std::string name = "user" + std::to_string(index);
+    cluster.import_account({.name = name}, password);
+    wave.push_back(&add_signed_in_device(name));
+  }
+  network.run_for(10s);
+  int notice_count = 0;
+  network.filter = [&](const Packet& packet) {
+    notice_count += parse_notice(packet) ? 1 : 0;
+    return !parse_notice(packet);
+  };
+  for (int round = 0; round < 20; ++round) {
+    std::ranges::for_each(wave, &SessionDevice::restart_process);
+    network.run_for(200ms);
+  }
+  network.run_for(3s);
+  notice_count = 0;
+  network.run_for(5s);
+  EXPECT_GT(notice_count, 0);
+  EXPECT_LE(notice_count, std::ssize(cluster.replicas) * 5 * 110);
+}
+
 /// After a power cut, many devices sign in by password at once, and replace their dead sessions.
 class LoginWaveTest : public TakeoverNoticeTest {
  protected:
