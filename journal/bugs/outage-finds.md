@@ -45,6 +45,6 @@ Tables lack the id, for the same reason as above. **Tests:** `ReplacedDeviceRepo
 After 14 witnesses of a pool of 36 had lost their state, only 22 held tables for 80 s. By the code and a test, loading was not slow: the planner excluded a failed member's *account* for 90 s, and so its new key too. It now excludes the key.
 The tester's run was not repeated. **Test:** `MembersWithNewKeysReplaceTheirOldOnesAtOnce`.
 
-## Not changed
+## Not changed then
 
-`change_password` just after a witness permit leaves the device without a session for up to 15.9 s, while its own replacement is fenced. Waiting first would leave a copy's certificate valid for as long.
+[Since fixed, except for dials](replacement-ends-late-call.md): `change_password` just after a witness permit left the device without a session for up to 15.9 s, while its own replacement is fenced. Waiting first would leave a copy's certificate valid for as long.

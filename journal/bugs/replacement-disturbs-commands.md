@@ -24,7 +24,7 @@ A replacement starts only without a call, but the old session rang until the dir
 **Fix.** No ring starts in the first 2 s of an attempt. The caller already repeats its invite when a callee's session ends during the setup, so the new session rings. After 2 s the witnesses
 still have time to ring the old one. Ignoring invites instead would have missed a setup that began before the attempt.
 
-**What remains** is a grant that comes later than that. The device cannot tell a slow directory from a dead one, and must ring in an outage. Once the replacement has committed, the other end must end
+**What remained**, [until the replacement got two steps](replacement-ends-late-call.md), was a grant that comes later than that. The device cannot tell a slow directory from a dead one, and must ring in an outage. Once the replacement has committed, the other end must end
 the call, because a copy with the old certificate could be holding it: the two have the same key. While the replacement waits for its fence, calls to the device fail cleanly.
 
 **Tests.** `CallThatArrivesDuringAReplacementRingsTheNewSession` was the expected failure. `DeviceRingsWhileTheReplacementOfItsCertificateIsUnanswered` guards the other side.

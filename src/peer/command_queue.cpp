@@ -172,6 +172,7 @@ bool CommandQueue::is_waiting_for_sign_in(CommandKind kind) const {
          ((session_.get_password_sign_in_user() != nullptr &&
            (needs_directory(kind) || !session_.has_interim_session())) ||
           (needs_directory(kind) && session_.is_replacement_open(/*needs_directory=*/true)) ||
+          (kind == call && session_.is_awaiting_fence()) ||
           (kind == set_presence && session_.is_signing_in() && !session_.is_session_reported()));
 }
 

@@ -11,14 +11,17 @@ inline constexpr Duration fence_hold_max = 2500ms;
 inline constexpr Duration fence_poll_interval = 4ms;
 
 /// `remaining_time` is that of FenceStatus or RosterService::find_blocked_time.
+inline Duration draw_fence_retry_after(const ServiceContext& context, Duration remaining_time) {
+  // A wait for a lease usually ends long before, when the absent members return.
+  return remaining_time <= witness::witness_wait ? std::max<Duration>(remaining_time, 500ms)
+                                                 : context.sampling_random.draw_duration(1s, 3s);
+}
+
 inline void refuse_until_fenced(const ServiceContext& context, const Requester& requester,
                                 Duration remaining_time) {
-  // A wait for a lease usually ends long before, when the absent members return.
-  const Duration retry_after = remaining_time <= witness::witness_wait
-                                   ? std::max<Duration>(remaining_time, 500ms)
-                                   : context.sampling_random.draw_duration(1s, 3s);
   ++context.statistics.fence_refusal_count;
-  context.sender.send_failure(requester, {ErrorCode::unavailable, retry_after});
+  context.sender.send_failure(
+      requester, {ErrorCode::unavailable, draw_fence_retry_after(context, remaining_time)});
 }
 
 /// Passes on a sign-in's statement that the user's witness key is lost. A login since its challenge

@@ -291,15 +291,34 @@ void ReplicatedState::collect_expiries() {
 
 // As after a sign-out, nobody sees a newer session. So the call of a device that has only lost its
 // path to the directory goes on.
-void ReplicatedState::expire_certificate(UserId user, std::uint32_t login_epoch) {
-  if (!replacements_.has_user(user) || sessions_.find_row(user)->epoch != login_epoch ||
-      sessions_.find_row(user)->session_id == 0) {
+void ReplicatedState::expire_certificate(UserId user, const proto::Command& command) {
+  if (!replacements_.has_user(user)) {
     return;
   }
   SessionRow row = *sessions_.find_row(user);
-  raise_login_epoch(row);
+  // A replica names the login epoch, and the device its owner id, which each change replaces.
+  if (row.session_id == 0 ||
+      (command.owner_id() != 0 ? row.owner_id != command.owner_id()
+                               : row.epoch != command.expire_certificate())) {
+    return;
+  }
+  raise_login_epoch(row, login_times_.find_installation_id(user));
   replacements_.record_expiry(user, std::exchange(row.session_id, 0));
   sessions_.put_row(row);
+}
+
+// The floor names the installation whose certificate it revokes, so that the witnesses do not
+// report the resume of a copy to its original as another device's login.
+void ReplicatedState::replace_certificate(SessionRow& row) {
+  const std::uint64_t installation_id = login_times_.find_installation_id(row.user);
+  if (row.session_id != 0 || !replacements_.has_user(row.user) || row.epoch <= epoch_floor_) {
+    raise_login_epoch(row, installation_id);
+    return;
+  }
+  // The login epoch of the expiry has no certificate yet. The fence finds the parties of a copy.
+  replacements_.erase_user(row.user);
+  rosters_.start_fence({row.user, row.epoch, get_installation_tag(installation_id)},
+                       /*is_first_login=*/false);
 }
 
 void ReplicatedState::advance_epoch(SessionRow& row, const SignInCommand& command) {
@@ -313,6 +332,8 @@ void ReplicatedState::advance_epoch(SessionRow& row, const SignInCommand& comman
       row.epoch = std::max(row.epoch, epoch_floor_) + 1;
       rosters_.add_detail({row.user, row.epoch, get_installation_tag(get_installation_id(command))},
                           /*is_urgent=*/false);
+    } else if (row.starts_login != 0 && is_resume && rules_ >= LogRules::version_0_4) {
+      replace_certificate(row);
     } else if (row.starts_login != 0) {
       raise_login_epoch(row, get_installation_id(command));
     }
@@ -397,7 +418,7 @@ void ReplicatedState::apply_command(TimePoint now, const proto::Command& command
     return;
   }
   if (command.has_expire_certificate()) {
-    expire_certificate(user, command.expire_certificate());
+    expire_certificate(user, command);
     return;
   }
   if (command.has_bind_device_key()) {

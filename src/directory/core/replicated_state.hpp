@@ -109,7 +109,8 @@ class ReplicatedState {
   /// Ends the login, and leaves the user without a session.
   void revoke_session(SessionRow& row);
   void collect_expiries();
-  void expire_certificate(UserId user, std::uint32_t login_epoch);
+  void expire_certificate(UserId user, const proto::Command& command);
+  void replace_certificate(SessionRow& row);
   void advance_epoch(SessionRow& row, const SignInCommand& command);
   void apply_repeated_sign_in(SessionRow& row, const SignInCommand& command);
   void apply_command(TimePoint now, const proto::Command& command);

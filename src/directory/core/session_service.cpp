@@ -689,7 +689,7 @@ SessionService::Outcome SessionService::find_location(UserId caller, UserId user
   if (const SessionRow* row = context_.state.get_sessions().find_row(user)) {
     if (has_blocked(*row, caller)) {
       response.set_verdict(proto::CALLER_BLOCKED);
-    } else if (row->session_id != 0 &&
+    } else if (context_.state.get_replacements().has_served_session(*row) &&
                !is_invisible_to(context_.state.get_accounts(), *row, caller)) {
       // Otherwise the reply is empty, so an invisible user looks like one that has signed out.
       response.set_epoch(to_underlying(row->get_epoch()));

@@ -10,6 +10,7 @@
 #include "directory/core/list_pages.hpp"
 #include "directory/core/login_order.hpp"
 #include "protocol/directory/command_age.hpp"
+#include "protocol/directory/replacement.hpp"
 
 namespace cedarline::directory {
 namespace {
@@ -119,6 +120,10 @@ void SignInService::propose_resume(TimePoint now, const Requester& requester,
   }
   if (is_replacement(context_.state, command) &&
       try_refuse_replacement(now, context_, requester, command.user)) {
+    return;
+  }
+  if (request.login_epoch == revocation_login_epoch) {
+    revoker_.propose_revocation(now, requester, command);
     return;
   }
   std::array<Address, attachments_max> supernodes;
@@ -545,6 +550,7 @@ void SignInService::send_grants(std::span<const GrantedSignIn> granted) {
 }
 
 void SignInService::handle_timeout(TimePoint now) {
+  revoker_.handle_timeout(now);
   std::vector<PendingSignIn> sign_ins;
   while (poll_timeout() <= now) {
     auto node = deferred_sign_ins_.extract(deferred_sign_ins_.begin());

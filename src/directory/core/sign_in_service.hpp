@@ -3,6 +3,7 @@
 #include <map>
 #include <vector>
 
+#include "directory/core/certificate_revoker.hpp"
 #include "directory/core/rate_limits.hpp"
 #include "directory/core/service_context.hpp"
 #include "directory/core/token_service.hpp"
@@ -30,7 +31,8 @@ class SignInService {
 
   void handle_timeout(TimePoint now);
   TimePoint poll_timeout() const {
-    return deferred_sign_ins_.empty() ? no_deadline : deferred_sign_ins_.begin()->first;
+    return std::min(deferred_sign_ins_.empty() ? no_deadline : deferred_sign_ins_.begin()->first,
+                    revoker_.poll_timeout());
   }
 
  private:
@@ -68,6 +70,7 @@ class SignInService {
   ServiceContext context_;
   GuessLimiter& guess_limiter_;
   TokenService token_service_{context_};
+  CertificateRevoker revoker_{context_};
   std::multimap<TimePoint, PendingSignIn> deferred_sign_ins_;
 };
 

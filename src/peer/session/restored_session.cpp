@@ -162,16 +162,56 @@ void Session::continue_restored_session(TimePoint now, const directory::SignInGr
   }
 }
 
-// Only the resume tries the token of an unfinished password change, and only it can replace a
-// certificate that the directory no longer has.
-void Session::handle_restored_refusal(TimePoint now, const directory::Failure& failure) {
-  const DeviceRecord& record = device_store_.get_record();
-  const bool is_final = is_ownership_error(failure.code) && record.next_token_nonce == 0 &&
-                        record.token_nonce == active_->token_nonce;
-  if (is_final && sign_in_.is_resuming()) {
+// Only the resume can replace a certificate that the directory no longer has.
+void Session::handle_restored_refusal(TimePoint now, const directory::Failure& failure,
+                                      std::uint64_t token_nonce) {
+  DeviceRecord record = device_store_.get_record();
+  if (is_ownership_error(failure.code) &&
+      (record.next_token_nonce != 0 || record.token_nonce != token_nonce)) {
+    // As for the resume, only a refusal of the unfinished password change's token is final.
+    if (record.next_token_nonce != 0 && record.token_nonce == token_nonce) {
+      record.adopt_next_token_nonce();
+      device_store_.queue_record(record);
+    }
+    handle_token_adopted(now);
+  } else if (is_ownership_error(failure.code) && sign_in_.is_resuming()) {
     sign_in_.fail_resume(now, failure);
   } else if (is_ownership_error(failure.code) || failure.code == ErrorCode::stale_state) {
     end_session(now, Change::superseded);
+  }
+}
+
+// The extension is sent at once, because its refusal reports a takeover.
+void Session::handle_token_adopted(TimePoint now) {
+  const DeviceRecord& record = device_store_.get_record();
+  if (active_ && !has_grant() &&
+      std::exchange(active_->token_nonce, record.token_nonce) != record.token_nonce) {
+    active_->resume_token = record.derive_resume_token(context_.suite);
+    active_->may_need_replacement = true;
+    extend_certificate(now);
+  }
+}
+
+bool Session::try_end_session(TimePoint now) {
+  if (active_ && (has_grant() ? is_session_in_use() : call_party_ || is_dialling_)) {
+    return false;
+  }
+  may_restore_session_ = false;
+  if (active_) {
+    // The resume may still be granted, so a command that has waited for it gets no final error.
+    queue_.discard_requests(now, ErrorCode::unavailable);
+    replace_session(now);
+  }
+  return true;
+}
+
+// The expiry of this device's own certificate raises the witnesses' floor too. The replacement
+// follows the call, and the directory reports another process meanwhile.
+void Session::handle_witnessed_epoch(TimePoint now) {
+  const DeviceRecord& record = device_store_.get_record();
+  if (!call_party_ || !record.certificate ||
+      (!record.certificate->needs_replacement && record.next_token_nonce == 0)) {
+    handle_second_process(now);
   }
 }
 

@@ -68,6 +68,7 @@ class Session final : public overlay::Component,
   /// Returns whether the replacement of the certificate is about to end the granted session. A
   /// command that `needs_directory` also waits after an unanswered attempt.
   bool is_replacement_open(bool needs_directory) const;
+  bool is_awaiting_fence() const { return sign_in_.is_awaiting_fence(); }
   /// Returns until when an open replacement delays a command that needs no directory.
   TimePoint get_replacement_hold_end(TimePoint arrival_time) const;
   /// A replacement waits until the dial has ended.
@@ -92,6 +93,8 @@ class Session final : public overlay::Component,
   std::uint64_t get_installation_id() const { return device_store_.get_record().installation_id; }
   /// Another ticket of this login has a process counter that is at least this session's.
   void handle_second_process(TimePoint now);
+  /// The witnesses hold a later epoch of this installation.
+  void handle_witnessed_epoch(TimePoint now);
   /// A command needs the grant, so a resume in the background does not wait for its back-off.
   void expedite_resume(TimePoint now);
   /// The resume makes them the location hint.
@@ -270,7 +273,11 @@ class Session final : public overlay::Component,
   void complete_resume_request(directory::ResumeRequest& request) const override;
   void continue_restored_session(TimePoint now, const directory::SignInGrant& grant);
   /// For a request that the directory has refused before the session's grant.
-  void handle_restored_refusal(TimePoint now, const directory::Failure& failure);
+  void handle_restored_refusal(TimePoint now, const directory::Failure& failure,
+                               std::uint64_t token_nonce);
+  void handle_token_adopted(TimePoint now) override;
+  bool may_have_session() const override { return active_ || may_restore_session_; }
+  bool try_end_session(TimePoint now) override;
   void require_replacement();
   bool is_session_in_use() const;
   bool is_replacement_due() const;
@@ -302,9 +309,11 @@ class Session final : public overlay::Component,
                            overlay::Callback<overlay::RingPermit> callback,
                            TransmissionSchedule schedule, bool needs_display_name = false,
                            bool accepts_answer_check = false);
+  /// `restored_nonce` is that of the request's resume token, if it preceded the grant.
   Result<directory::proto::Response> interpret_answer(TimePoint now,
                                                       const link::SessionId& session_id,
-                                                      bool was_restored, RequestKind kind,
+                                                      std::optional<std::uint64_t> restored_nonce,
+                                                      RequestKind kind,
                                                       const DirectoryAnswer& answer);
 
   overlay::Context& context_;

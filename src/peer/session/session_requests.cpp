@@ -184,10 +184,11 @@ void Session::send_request(TimePoint now, proto::SessionRequest request, TimePoi
   const RequestKind kind = is_write ? RequestKind::write : RequestKind::read;
   client_.send_request(
       now, std::move(options),
-      [this, session_id = active_->get_id(), was_restored = !has_grant(), kind,
+      [this, session_id = active_->get_id(), kind,
+       restored_nonce = has_grant() ? std::nullopt : std::optional(active_->token_nonce),
        updates_hint = request.has_get_supernodes(),
        callback = std::move(callback)](TimePoint now, const DirectoryAnswer& answer) {
-        const auto result = interpret_answer(now, session_id, was_restored, kind, answer);
+        const auto result = interpret_answer(now, session_id, restored_nonce, kind, answer);
         if (kind == RequestKind::write && is_active(session_id) &&
             (result || result.error().code == ErrorCode::outcome_unknown)) {
           active_->has_unsettled_write = !result;
@@ -200,13 +201,17 @@ void Session::send_request(TimePoint now, proto::SessionRequest request, TimePoi
 }
 
 Result<proto::Response> Session::interpret_answer(TimePoint now, const link::SessionId& session_id,
-                                                  bool was_restored, RequestKind kind,
-                                                  const DirectoryAnswer& answer) {
+                                                  std::optional<std::uint64_t> restored_nonce,
+                                                  RequestKind kind, const DirectoryAnswer& answer) {
   const bool is_session_active = is_active(session_id);
   if (answer.failure) {
-    if (is_session_active && !has_grant()) {
-      handle_restored_refusal(now, *answer.failure);
-    } else if (is_session_active && was_restored && is_ownership_error(answer.failure->code)) {
+    if (is_session_active && !has_grant() && restored_nonce) {
+      handle_restored_refusal(now, *answer.failure, *restored_nonce);
+      // The refusal of an outdated token has not ended the session.
+      if (is_active(session_id) && is_ownership_error(answer.failure->code)) {
+        return make_directory_error(ErrorCode::unavailable);
+      }
+    } else if (is_session_active && restored_nonce && is_ownership_error(answer.failure->code)) {
       // The resume may have been granted with another token.
       context_.broadcast.handle_takeover_claimed(now);
     } else if (is_session_active && answer.failure->code == ErrorCode::superseded) {

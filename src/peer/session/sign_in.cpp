@@ -7,6 +7,7 @@
 #include "peer/session/request_key.hpp"
 #include "peer/session/state_location.hpp"
 #include "protocol/directory/location_hint.hpp"
+#include "protocol/directory/replacement.hpp"
 #include "protocol/directory/token.hpp"
 #include "wire/protobuf.hpp"
 
@@ -46,6 +47,9 @@ constexpr Duration postponement_interval = 1s;
 constexpr Duration omission_duration_max = 4min;
 /// The notice of an abandoned login would have to be later than this many further ones.
 constexpr std::size_t abandoned_logins_max = 64;
+constexpr const char* fence_wait_message =
+    "the directory is waiting until its witnesses can no longer permit rings for an earlier "
+    "session";
 
 bool is_final(ErrorCode code) {
   return code == ErrorCode::wrong_password || code == ErrorCode::unknown_user ||
@@ -425,6 +429,11 @@ void SignIn::send_resume(TimePoint now) {
       .keys = {context_.keys.exchange.public_key, context_.keys.signing.public_key},
       .device_key = progress_->certified_keys.public_key,
       .installation_id = record.installation_id};
+  progress_->token_nonce = record.token_nonce;
+  progress_->is_revocation = stored && stored->needs_replacement && owner_.may_have_session();
+  if (progress_->is_revocation) {
+    request.login_epoch = directory::revocation_login_epoch;
+  }
   // A running session continues below the minimum version, and must still revoke its certificate.
   request.application_version = to_underlying(
       has_been_granted_ ? ApplicationVersion::infrastructure : context_.config.application_version);
@@ -557,20 +566,21 @@ void SignIn::handle_answer(TimePoint now, const DirectoryAnswer& answer) {
   } else if (answer.failure && answer.failure->code == ErrorCode::wrong_password &&
              progress_->uses_token) {
     error = ErrorCode::invalid_token;
+  } else if (!answer.failure && progress_->is_revocation) {
+    error = accept_revocation(now, answer);
   } else if (!answer.failure) {
     const bool expects_grant = progress_->is_resume() || progress_->challenge;
     error = expects_grant ? accept_grant(now, answer) : accept_challenge(now, answer);
   } else if (is_ownership_error(answer.failure->code) && progress_->is_resume() &&
-             device_store_.get_record().next_token_nonce != 0) {
+             (device_store_.get_record().next_token_nonce != 0 ||
+              device_store_.get_record().token_nonce != progress_->token_nonce)) {
     resume_with_next_token(now);
   } else if (answer.failure->code == ErrorCode::challenge_expired && progress_->challenge) {
     renew_challenge(now);
   } else if (answer.failure->code == ErrorCode::unavailable &&
              answer.failure->retry_after > Duration{}) {
     // A timeout has no retry_after, and a replica sends this code only while it waits for a fence.
-    fail_attempt(now, *answer.failure,
-                 "the directory is waiting until its witnesses can no longer permit rings for an "
-                 "earlier session");
+    fail_attempt(now, *answer.failure, fence_wait_message);
   } else {
     fail_attempt(now, *answer.failure);
   }
@@ -630,6 +640,32 @@ std::optional<ErrorCode> SignIn::accept_challenge(TimePoint now, const Directory
     return ErrorCode::login_order_unknown;
   } else {
     send_password_step(now);
+  }
+  return std::nullopt;
+}
+
+// The replacement may commit at any later time, so no session outlasts its first transmission
+// (models/replacements.pml).
+std::optional<ErrorCode> SignIn::accept_revocation(TimePoint now, const DirectoryAnswer& answer) {
+  // A directory of version 0.3 has taken the request for a replacement.
+  if (directory::parse_grant(answer.body)) {
+    return accept_grant(now, answer);
+  }
+  const auto response = wire::parse_message<proto::Response>(answer.body);
+  if (!response || !response->has_challenge()) {
+    return ErrorCode::unavailable;
+  }
+  progress_->token = wire::Reader(as_byte_view(response->challenge().admission_token()))
+                         .read<directory::AdmissionToken>();
+  const Duration retry_after = response->challenge().hold_ms() * 1ms;
+  progress_->is_awaiting_fence = retry_after > Duration{};
+  if (progress_->is_awaiting_fence) {
+    fail_attempt(now, {ErrorCode::unavailable, retry_after}, fence_wait_message);
+  } else if (owner_.try_end_session(now)) {
+    send_resume(now);
+  } else {
+    fail_attempt(now, {ErrorCode::unavailable, postponement_interval},
+                 "the replacement of the certificate waits for the end of the call");
   }
   return std::nullopt;
 }
@@ -746,10 +782,16 @@ void SignIn::finish_sign_in(TimePoint now, const Grant& grant) {
 // The old token is refused for good, so either the password change was applied or the device is
 // superseded. Until the write ends, the disk holds both nonces.
 void SignIn::resume_with_next_token(TimePoint now) {
-  DeviceRecord record = device_store_.get_record();
-  record.adopt_next_token_nonce();
-  device_store_.queue_record(record);
-  send_resume(now);
+  if (DeviceRecord record = device_store_.get_record(); record.next_token_nonce != 0) {
+    record.adopt_next_token_nonce();
+    device_store_.queue_record(record);
+  }
+  owner_.handle_token_adopted(now);
+  if (owner_.is_resume_postponed()) {
+    fail_attempt(now, {ErrorCode::unavailable, postponement_interval});
+  } else {
+    send_resume(now);
+  }
 }
 
 void SignIn::fail_attempt(TimePoint now, const directory::Failure& failure,

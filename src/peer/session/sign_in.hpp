@@ -34,10 +34,17 @@ class SignIn {
     virtual void handle_stalled_sign_in(TimePoint /*now*/) {}
     /// The resume's counter is durable, so no other process of this device has it.
     virtual void handle_counter_stored(TimePoint /*now*/) {}
+    /// The record has the resume token of a password change whose outcome was unknown.
+    virtual void handle_token_adopted(TimePoint /*now*/) {}
     /// Returns whether `signed_in` has been reported. A resume then reports only a final refusal.
     virtual bool is_session_reported() const { return false; }
     /// Returns whether the next attempt of the resume must wait.
     virtual bool is_resume_postponed() const { return false; }
+    /// Returns whether the device has a session, or is about to restore one.
+    virtual bool may_have_session() const { return false; }
+    /// Ends the session, which a replacement would end at an unknown time. Returns false if it is
+    /// in use.
+    virtual bool try_end_session(TimePoint /*now*/) { return true; }
     /// Returns whether a session is searching for attachments, or has them.
     virtual bool has_attachment_search() const { return false; }
     /// Adds what a restored session has done since the resume began.
@@ -67,6 +74,8 @@ class SignIn {
   bool is_in_progress() const { return progress_ != nullptr; }
   bool is_resuming() const { return progress_ && progress_->is_resume(); }
   bool is_resume_attempt_open() const { return is_resuming() && progress_->is_attempt_open; }
+  /// Returns whether a replacement waits for the fence of the certificate, which dials no more.
+  bool is_awaiting_fence() const { return progress_ && progress_->is_awaiting_fence; }
   /// Requires an open attempt.
   TimePoint get_attempt_deadline() const { return progress_->timer; }
   /// Returns by when the latest grant must be reported.
@@ -170,6 +179,11 @@ class SignIn {
     overlay::AddressList proposed_supernodes;
     bool is_counter_advanced = false;
     bool is_counter_stored = false;
+    /// Of the latest request of a resume.
+    std::uint64_t token_nonce = 0;
+    /// That request is the first step of a replacement.
+    bool is_revocation = false;
+    bool is_awaiting_fence = false;
     std::shared_ptr<PasswordProofs> proofs;
     bool uses_token = false;
     /// Until the directory has accepted the token, which precedes the challenge.
@@ -226,6 +240,7 @@ class SignIn {
   /// Each returns the cause of its failure, if any.
   std::optional<ErrorCode> accept_challenge(TimePoint now, const DirectoryAnswer& answer);
   std::optional<ErrorCode> accept_grant(TimePoint now, const DirectoryAnswer& answer);
+  std::optional<ErrorCode> accept_revocation(TimePoint now, const DirectoryAnswer& answer);
   /// Fails the attempt, and returns true, if its deadline passed during a suspend.
   bool fail_expired_attempt(TimePoint now);
   void read_lists(TimePoint now, const Grant& grant);

@@ -140,7 +140,7 @@ void TicketConfirmer::handle_result(TimePoint now, const Result<>& result) {
   } else if (result.error().code == ErrorCode::superseded) {
     session_.handle_witnessed_takeover(now);
   } else if (result.error().code == ErrorCode::stale_state) {
-    session_.handle_second_process(now);
+    session_.handle_witnessed_epoch(now);
   } else if (result.error().code == ErrorCode::overloaded) {
     request_time_ =
         std::min(request_time_,
