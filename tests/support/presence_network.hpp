@@ -160,7 +160,9 @@ struct PresenceSupernode final : PresenceNode, overlay::SupernodeHost, link::Han
   std::uint32_t get_supernode_count() const override { return world.pool.size(); }
   TimePoint get_supernode_count_time() const override { return world.network.now; }
   void set_relay_utilization(double) override {}
+  bool should_defer_presence(TimePoint) const override { return is_deferring_presence; }
 
+  bool is_deferring_presence = false;
   link::Port port{links, link::Channel::attachment_server, *this};
   std::map<UserId, overlay::AttachedClient> clients;
   supernode::PresenceIndex index{context, *this};

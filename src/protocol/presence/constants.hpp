@@ -32,6 +32,9 @@ inline constexpr Duration check_delay_max = 1500ms;
 inline constexpr Duration queue_deadline = 2s;
 /// A subscriber looks for another supernode when its own reports a longer delay.
 inline constexpr Duration service_delay_max = 5s;
+/// A server whose uplink is too slow for any subscriber replaces its lease once the report of a
+/// detached record has been unanswered for this long.
+inline constexpr Duration report_timeout = 1s;
 /// A presence that no Check has confirmed for this long is shown as `unknown`.
 inline constexpr Duration unconfirmed_duration_max = 45s;
 /// A client coalesces faster changes of its record.

@@ -8,11 +8,17 @@ namespace cedarline::presence::bound {
 
 inline constexpr Duration round_trip = 800ms;
 inline constexpr Duration request_timeout = compute_request_timeout(round_trip * 5 / 4);
-/// A message that waits for a maintenance and for the sender's backlog.
+/// A message that waits for a maintenance and for the sender's backlog. Feed sends all updates of
+/// a subscriber in one turn, and UplinkBudget paces the turns to the deadline of the oldest.
 inline constexpr Duration paced_hop = maintenance_interval + queue_deadline + round_trip / 2;
 
 /// From a client to its server, a member, the group, a poller and the watcher.
 inline constexpr Duration delivery = publication_interval_min + round_trip + 3 * paced_hop;
+/// A stream carries about this many complete records in a round trip, so a watcher whose contacts
+/// all change at once waits longer.
+inline constexpr std::size_t window_record_count = 150;
+inline constexpr Duration list_transfer = contacts_max / window_record_count * round_trip;
+static_assert(delivery + list_transfer < presence_lag_max);
 /// The attachment table is swept once a second.
 inline constexpr Duration crash_detection = attachment::primary_client_timeout + 1s;
 
@@ -44,6 +50,8 @@ static_assert(crash_detection + delivery +
 static_assert(2 * handover_duration + delivery + member_failover < presence_lag_max);
 // Its server crashes just before it would have reported the client, and no standby survives.
 static_assert(crash_detection + lapse + 2 * paced_hop < presence_lag_max);
+// Its server's uplink carries pings but not the report, so the server replaces its lease.
+static_assert(crash_detection + report_timeout + lapse + 2 * paced_hop < presence_lag_max);
 
 /// From arbitrary state at every holder at once, until every watcher is right. The comparisons run
 /// concurrently, and a repair travels on as an ordinary change. So only a client's publication,

@@ -266,6 +266,12 @@ Duration ClientService::complete_check(TimePoint now, SubscriberKey key, pb::Che
   return client_check_interval;
 }
 
+void ClientService::replace_lease(TimePoint now) {
+  membership_.replace_own_lease(now);
+  sessions_.get_report_repeater().clear_reports();
+  request_checks(now);
+}
+
 // A request that has waited in the socket may be handled before the first maintenance.
 bool ClientService::is_recovering_from_pause(TimePoint now) const {
   return pause_recovery_time_ != no_deadline ||
@@ -321,8 +327,9 @@ void ClientService::run_maintenance(TimePoint now, bool is_sweep_due, Duration o
     timeout_report_time_min_ = now + handover_duration;
   }
   sessions_.run_maintenance(now, own_staleness);
-  for (const UserId user : publications_.release_reports(now)) {
-    sessions_.mark_publication_queued(user);
+  sessions_.release_reports(now);
+  if (sessions_.get_report_repeater().is_stalled(now)) {
+    replace_lease(now);
   }
   if (is_sweep_due) {
     update_confidence(now);

@@ -60,6 +60,8 @@ class ClientService final : private Feed::Owner {
   /// Finds what this supernode cannot confirm, and tells its clients of a change at once.
   void update_confidence(TimePoint now);
   void request_checks(TimePoint now);
+  /// Lets all records of this server lapse, unless their clients publish again.
+  void replace_lease(TimePoint now);
   /// Returns whether a client that stopped during a long pause of this process may still be live.
   bool is_recovering_from_pause(TimePoint now) const;
   /// Closes the stream of a client that is expected to publish through another server.

@@ -12,6 +12,13 @@ constexpr std::size_t subscriptions_max = 300'000;
 constexpr std::size_t eviction_count_min = subscriptions_max / 32;
 static_assert(client_subscriptions_max < eviction_count_min);
 
+/// Returns the most batches of one turn. On a scarce uplink, a subscriber that loads a long list,
+/// perhaps again and again, delays the others by at most maintenance_interval in each pass.
+std::uint16_t count_turn_batches(const UplinkBudget& budget) {
+  return static_cast<std::uint16_t>(std::clamp<double>(
+      budget.get_rate_max() * to_seconds(maintenance_interval) / batch_size_max, 1, UINT16_MAX));
+}
+
 /// Returns the most subscriptions of any key but 0, and that key.
 template <typename UsageMap>
 auto find_largest_usage(const UsageMap& usages) {
@@ -272,8 +279,8 @@ std::vector<SubscriberKey> Feed::list_subscribers() const {
 
 std::size_t Feed::estimate_backlog() const {
   std::size_t update_count = 0;
-  for (const SubscriberIndex index : released_subscribers_) {
-    const Subscriber& subscriber = subscribers_[index];
+  for (const Turn& turn : turns_) {
+    const Subscriber& subscriber = subscribers_[turn.subscriber];
     update_count += subscriber.link != loopback_link ? subscriber.updates.get_pending_count() : 0;
   }
   return update_count * update_size_mean;
@@ -293,19 +300,31 @@ void Feed::mark_changed(UserId user, const Version& previous, const Version& cur
     } else {
       subscriber.updates.mark_changed(user, previous);
     }
-    schedule_updates(subscriber, changed_subscribers_);
+    schedule_updates(subscriber);
   }
 }
 
-void Feed::schedule_updates(Subscriber& subscriber, std::deque<SubscriberIndex>& queue) {
+void Feed::schedule_updates(Subscriber& subscriber) {
   if (subscriber.updates.can_send() && !std::exchange(subscriber.is_queued, true)) {
-    queue.push_back(get_index(subscriber));
+    changed_subscribers_.push_back(get_index(subscriber));
   }
 }
 
-void Feed::release_updates() {
-  std::ranges::copy(changed_subscribers_, std::back_inserter(released_subscribers_));
-  changed_subscribers_.clear();
+void Feed::queue_turn(TimePoint now, Subscriber& subscriber) {
+  if (!subscriber.updates.can_send() || std::exchange(subscriber.is_queued, true)) {
+    return;
+  }
+  if (subscriber.turn_batch_count > 0) {
+    turns_.push_front({get_index(subscriber), now - get_wait_duration(now)});
+  } else {
+    turns_.push_back({get_index(subscriber), now});
+  }
+}
+
+void Feed::release_updates(TimePoint now) {
+  for (const SubscriberIndex index : std::exchange(changed_subscribers_, {})) {
+    turns_.push_back({index, now});
+  }
 }
 
 void Feed::schedule_check(Subscriber& subscriber, TimePoint time) {
@@ -331,7 +350,7 @@ void Feed::write_check(TimePoint now, Subscriber& subscriber, pb::Check& check) 
     check.clear_delay_ms();  // Nobody acts on it, and Checks are a third of the traffic.
   }
   updates.resume_users();
-  schedule_updates(subscriber, changed_subscribers_);
+  schedule_updates(subscriber);
 }
 
 bool Feed::send_check(TimePoint now) {
@@ -347,13 +366,16 @@ bool Feed::send_check(TimePoint now) {
 }
 
 bool Feed::send_updates(TimePoint now) {
-  if (released_subscribers_.empty()) {
+  if (turns_.empty()) {
     return false;
   }
-  const SubscriberIndex index = released_subscribers_.front();
-  released_subscribers_.pop_front();
+  const auto [index, release_time] = turns_.front();
+  turns_.pop_front();
   Subscriber& subscriber = subscribers_[index];
   subscriber.is_queued = false;
+  if (subscriber.turn_batch_count == 0) {
+    subscriber.turn_batch_count = count_turn_batches(messenger_.get_budget());
+  }
   // In a storm the queue may never be empty, although no update waits for long.
   if (subscriber.updates.can_send() && subscriber.updates.is_pass_start()) {
     subscriber.drain_time =
@@ -375,7 +397,13 @@ bool Feed::send_updates(TimePoint now) {
                               }
                             });
   }
-  schedule_updates(subscriber, released_subscribers_);
+  if (--subscriber.turn_batch_count == 0 || subscriber.updates.is_pass_complete()) {
+    subscriber.turn_batch_count = 0;
+    queue_turn(now, subscriber);
+  } else if (subscriber.updates.can_send()) {
+    subscriber.is_queued = true;
+    turns_.push_front({index, release_time});
+  }
   return true;
 }
 
@@ -391,7 +419,11 @@ void Feed::handle_batch_response(TimePoint now, Subscriber& subscriber,
   if (!is_round_open && subscriber.is_digest_due) {
     schedule_check(subscriber, now);
   }
-  schedule_updates(subscriber, is_round_open ? released_subscribers_ : changed_subscribers_);
+  if (is_round_open || subscriber.turn_batch_count > 0) {
+    queue_turn(now, subscriber);
+  } else {
+    schedule_updates(subscriber);
+  }
 }
 
 void Feed::close_idle_streams(TimePoint request_time_min) {

@@ -20,6 +20,9 @@ enum class SubscriberKey : std::uint64_t {};
 /// The providing end of subscriptions: a member's to supernodes, or a server's to clients. It
 /// pushes each change, and periodically sends a Check with the digest of what the subscriber should
 /// hold.
+///
+/// Subscribers take turns in the order of their first queued change. A turn sends all of the
+/// subscriber's queued users, so one with many waits for no more turns than one with few.
 class Feed {
  public:
   class Owner : public RecordSource {
@@ -57,12 +60,16 @@ class Feed {
   std::size_t get_stream_count() const { return indexes_.size(); }
   /// Returns about how many bytes wait for the uplink.
   std::size_t estimate_backlog() const;
+  /// Returns how long the first subscriber has waited for its turn.
+  Duration get_wait_duration(TimePoint now) const {
+    return turns_.empty() ? Duration{} : now - turns_.front().release_time;
+  }
 
   /// Call it whenever the owner's state of `user` has changed, or its absence has become known.
   void mark_changed(UserId user, const Version& previous, const Version& current);
 
   /// Lets the changes since the last call be sent, so that they share datagrams.
-  void release_updates();
+  void release_updates(TimePoint now);
   /// Each sends one message, or returns false if none is due.
   bool send_check(TimePoint now);
   bool send_updates(TimePoint now);
@@ -93,6 +100,8 @@ class Feed {
     std::uint32_t applied_requests = 0;
     Digest digest = 0;
     std::uint32_t user_count = 0;
+    /// The batches that remain of its turn, or 0 between turns.
+    std::uint16_t turn_batch_count = 0;
     bool is_queued = false;
     /// The last Check had no digest, so another follows the round.
     bool is_digest_due = false;
@@ -109,6 +118,11 @@ class Feed {
     void update_drain_time(TimePoint now) {
       drain_time = updates.get_pending_count() == 0 && !updates.is_round_open() ? now : drain_time;
     }
+  };
+
+  struct Turn {
+    SubscriberIndex subscriber = 0;
+    TimePoint release_time;
   };
 
   /// Of the open streams of one account or IP address.
@@ -140,7 +154,10 @@ class Feed {
   Digest compute_entry_digest(UserId user) const;
   void write_check(TimePoint now, Subscriber& subscriber, pb::Check& check);
   void schedule_check(Subscriber& subscriber, TimePoint time);
-  void schedule_updates(Subscriber& subscriber, std::deque<SubscriberIndex>& queue);
+  /// Each does nothing unless `subscriber` can send and is not queued. The first queues it for the
+  /// next release_updates, and the second at once: at the front if its turn has begun.
+  void schedule_updates(Subscriber& subscriber);
+  void queue_turn(TimePoint now, Subscriber& subscriber);
   void handle_batch_response(TimePoint now, Subscriber& subscriber, const pb::Response* response);
 
   Messenger& messenger_;
@@ -156,8 +173,8 @@ class Feed {
   std::size_t closed_user_count_ = 0;
   UserTable<SubscriptionEntry> subscriptions_;
   absl::btree_set<std::pair<TimePoint, SubscriberIndex>> check_times_;
-  std::deque<SubscriberIndex> changed_subscribers_;
-  std::deque<SubscriberIndex> released_subscribers_;
+  std::vector<SubscriberIndex> changed_subscribers_;
+  std::deque<Turn> turns_;
 };
 
 }  // namespace cedarline::presence

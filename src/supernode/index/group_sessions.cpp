@@ -44,6 +44,16 @@ void GroupSessions::run_maintenance(TimePoint now, Duration own_staleness) {
   }
 }
 
+void GroupSessions::release_reports(TimePoint now) {
+  for (const auto& [user, version, lease] : publications_.release_reports(now)) {
+    mark_publication_queued(user);
+    if (lease == membership_.get_own_lease()) {
+      report_repeater_.add_report(now, user, version);
+    }
+  }
+  report_repeater_.send_repetitions(now, [this](UserId user) { return get_lookup_member(user); });
+}
+
 void GroupSessions::reset_sessions(TimePoint now) {
   const std::uint32_t depth = membership_.get_depth();
   auto old_sessions = std::exchange(sessions_, std::vector<Session>(1U << depth));
@@ -345,7 +355,8 @@ void GroupSessions::send_publication(TimePoint now, Session& session, const Byte
   pb::Request request;
   request.set_publication(batch.data(), batch.size());
   send_request(now, session, std::move(request),
-               [this](TimePoint time, Session&, const pb::Response& response) {
+               [this, batch](TimePoint time, Session& current, const pb::Response& response) {
+                 report_repeater_.handle_response(current.member, batch, response);
                  // The client has moved, or has been reported detached and must publish a higher
                  // version.
                  for (const auto& [user, version] : read_versions(response.versions())) {

@@ -2,6 +2,7 @@
 
 #include "supernode/index/membership.hpp"
 #include "supernode/index/publication_table.hpp"
+#include "supernode/index/report_repeater.hpp"
 #include "supernode/index/watch_table.hpp"
 
 namespace cedarline::presence {
@@ -24,6 +25,9 @@ class GroupSessions {
   /// `own_staleness` is that of this supernode's table as a member.
   void run_maintenance(TimePoint now, Duration own_staleness);
 
+  /// Queues the reports of detached records that are due, and repeats the unacknowledged ones.
+  void release_reports(TimePoint now);
+  ReportRepeater& get_report_repeater() { return report_repeater_; }
   void mark_publication_queued(UserId user) { queue_session(get_session(user)); }
   void mark_watch_changed(TimePoint now, UserId user);
   /// Polls the member for `user` at once, so that its failure is noticed.
@@ -122,6 +126,7 @@ class GroupSessions {
   Feed& client_feed_;
   WatchTable& watches_;
   PublicationTable& publications_;
+  ReportRepeater report_repeater_{messenger_, membership_};
   /// Both are indexed by group. The second is dense, because each maintenance reads all of it.
   std::vector<Session> sessions_;
   std::vector<TimePoint> due_times_;

@@ -114,11 +114,13 @@ void IndexNode::run_maintenance(TimePoint now) {
     messenger.erase_full_limiters(now);
     (++sweep_count % 2 == 0 ? member.get_feed() : clients.get_feed()).recompute_digests();
   }
-  member.get_feed().release_updates();
-  clients.get_feed().release_updates();
+  member.get_feed().release_updates(now);
+  clients.get_feed().release_updates(now);
   budget.update_rate(now, context.get_uplink_kbps(),
                      member.estimate_backlog() + clients.get_feed().estimate_backlog() +
-                         clients.get_sessions().estimate_backlog());
+                         clients.get_sessions().estimate_backlog(),
+                     std::max(member.get_feed().get_wait_duration(now),
+                              clients.get_feed().get_wait_duration(now)));
   if (context.uplink != nullptr) {
     context.uplink->set_presence_demand_kbps(budget.get_demand_kbps());
   }

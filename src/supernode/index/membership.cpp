@@ -86,6 +86,19 @@ void Membership::run_maintenance(TimePoint now, Duration own_delay) {
   }
 }
 
+void Membership::replace_own_lease(TimePoint now) {
+  // A step of 3 keeps is_designated_holder as it is.
+  constexpr std::uint32_t incarnation_count = UINT16_MAX;
+  static_assert(incarnation_count % 3 == 0);
+  const Address address = get_address(own_lease_);
+  own_lease_ = make_lease(address, (get_incarnation(own_lease_) + 3U) % incarnation_count);
+  set_lease(now, address, own_lease_);
+  messenger_.announce_incarnation(get_incarnation(own_lease_));
+  for (auto& [lease, peer] : peers_) {
+    peer.ping_time = now;
+  }
+}
+
 void Membership::ping_silent_members(TimePoint now) {
   for (const Lease member : view_.get_roster(own_position_).leases) {
     const auto [peer, is_new] = peers_.try_emplace(member);
@@ -259,6 +272,7 @@ pb::Response Membership::handle_ping(TimePoint now, const Address& sender,
                                      const pb::Request& request) {
   const pb::Ping& ping = request.ping();
   const Position position = get_position(sender);
+  update_incarnation(now, sender, request);
   const Group group = Group::from_position(ping.position(), std::min(ping.depth(), depth_max));
   const bool is_roster_equal = ping.roster_digest() == view_.compute_digest(group);
   if (!is_live(make_lease(sender, ping.incarnation()))) {
@@ -289,8 +303,18 @@ pb::Response Membership::handle_ping(TimePoint now, const Address& sender,
   return response;
 }
 
+// Otherwise the sender's messages would confirm its former lease.
+void Membership::update_incarnation(TimePoint now, const Address& sender,
+                                    const pb::Request& request) {
+  if (request.has_incarnation() && get_own_group().contains(get_position(sender)) &&
+      is_member(sender)) {
+    set_lease(now, sender, make_lease(sender, request.incarnation()));
+  }
+}
+
 bool Membership::accept_member_message(TimePoint now, const Address& sender,
                                        const pb::Request& request) {
+  update_incarnation(now, sender, request);
   const Lease lease = view_.find_lease(sender);
   if (!get_own_group().contains(get_position(sender))) {
     return false;

@@ -34,6 +34,8 @@ class Membership {
 
   /// `own_delay` is reported to other supernodes until the next call.
   void run_maintenance(TimePoint now, Duration own_delay);
+  /// Takes a new incarnation, so that every record which names the present one lapses.
+  void replace_own_lease(TimePoint now);
   pb::Response handle_ping(TimePoint now, const Address& sender, const pb::Request& request);
   /// Counts a message from a member of the own group as a ping. Returns false for any other sender.
   bool accept_member_message(TimePoint now, const Address& sender, const pb::Request& request);
@@ -130,6 +132,7 @@ class Membership {
   Lease handle_ping_response(TimePoint now, Lease sender, Group group, Page page,
                              const pb::Response& response);
   void handle_ping_timeout(TimePoint now, const Address& address, TimePoint send_time);
+  void update_incarnation(TimePoint now, const Address& sender, const pb::Request& request);
   bool is_confirmed_since(const Address& address, TimePoint time) const;
   void send_indirect_pings(TimePoint now);
   void ping_candidate(TimePoint now, const Address& address);

@@ -20,15 +20,29 @@ Messenger::Messenger(overlay::Context& context, const Address& own_address, Owne
 
 void Messenger::send_to_supernode(TimePoint now, const Address& address, pb::Request request,
                                   Callback callback) {
+  const bool has_priority = request.has_lookup() || request.has_ping() ||
+                            request.has_indirect_ping() || request.has_confirmed_lease();
+  send_on_channel(now, address,
+                  has_priority ? link::Channel::presence_priority : link::Channel::presence_index,
+                  std::move(request), std::move(callback));
+}
+
+void Messenger::send_with_priority(TimePoint now, const Address& address, pb::Request request,
+                                   Callback callback) {
+  send_on_channel(now, address, link::Channel::presence_priority, std::move(request),
+                  std::move(callback));
+}
+
+void Messenger::send_on_channel(TimePoint now, const Address& address, link::Channel channel,
+                                pb::Request request, Callback callback) {
   request.set_sender_port(own_address_.port);
+  if (incarnation_) {
+    request.set_incarnation(*incarnation_);
+  }
   request.set_is_backlogged(budget_.get_delay() > queue_deadline);
   const link::LinkId link =
       address == own_address_ ? loopback_link : supernode_receiver_.port.connect(now, address);
-  const bool has_priority = request.has_lookup() || request.has_ping() ||
-                            request.has_indirect_ping() || request.has_confirmed_lease();
-  send_on_link(now, link,
-               has_priority ? link::Channel::presence_priority : link::Channel::presence_index,
-               request, std::move(callback));
+  send_on_link(now, link, channel, request, std::move(callback));
 }
 
 void Messenger::send_on_link(TimePoint now, link::LinkId link, link::Channel channel,

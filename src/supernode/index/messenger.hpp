@@ -63,6 +63,9 @@ class Messenger {
   /// Without one, it sends once.
   void send_to_supernode(TimePoint now, const Address& address, pb::Request request,
                          Callback callback = {});
+  /// The same, but `request` does not wait behind bulk traffic whatever its kind.
+  void send_with_priority(TimePoint now, const Address& address, pb::Request request,
+                          Callback callback);
   void send_on_link(TimePoint now, link::LinkId link, link::Channel channel,
                     const pb::Request& request, Callback callback = {});
   void send_response(TimePoint now, const link::RequestHandle& handle,
@@ -75,6 +78,8 @@ class Messenger {
   Duration get_retransmit_timeout(TimePoint now, const Address& address);
   /// That of a path with this supernode's typical round-trip time.
   Duration get_request_timeout() const;
+  /// Every later request to a supernode carries `incarnation`.
+  void announce_incarnation(std::uint16_t incarnation) { incarnation_ = incarnation; }
   UplinkBudget& get_budget() { return budget_; }
 
   /// Handles one request that this supernode has sent to itself. Returns false if there is none.
@@ -97,6 +102,8 @@ class Messenger {
     link::Port port;
   };
 
+  void send_on_channel(TimePoint now, const Address& address, link::Channel channel,
+                       pb::Request request, Callback callback);
   void handle_message(TimePoint now, link::Channel channel, const link::Message& message);
   /// Returns false if the responses to the account of `sender` exceed its share of the uplink, or
   /// those to all supernodes at its IP address do. Each client has its own limits.
@@ -105,6 +112,7 @@ class Messenger {
 
   overlay::Context& context_;
   Address own_address_;
+  std::optional<std::uint16_t> incarnation_;
   Owner& owner_;
   Receiver supernode_receiver_;
   Receiver client_receiver_;

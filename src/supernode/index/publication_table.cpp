@@ -26,7 +26,9 @@ void PublicationTable::withdraw_record(const link::SessionId& session, TimePoint
                       !version.is_live()};
   Report& scheduled = scheduled_reports_.try_emplace(session.user, report).first->second;
   scheduled = {std::min(scheduled.time, report.time), std::max(scheduled.version, report.version),
-               report.is_repeated};
+               report.is_repeated,
+               version.is_live() ? records_.find_entry(session.user)->record->body.leases.front()
+                                 : scheduled.lease};
   records_.erase_entry(session.user);
 }
 
@@ -37,19 +39,20 @@ void PublicationTable::cancel_standby_report(const link::SessionId& session) {
   }
 }
 
-std::vector<UserId> PublicationTable::release_reports(TimePoint now) {
-  std::vector<UserId> users;
+std::vector<PublicationTable::ReleasedReport> PublicationTable::release_reports(TimePoint now) {
+  std::vector<ReleasedReport> reports;
   for (auto entry = scheduled_reports_.begin(); entry != scheduled_reports_.end();) {
     Report& report = entry->second;
     const bool is_due = report.time <= now;
     if (is_due) {
-      queued_users_[users.emplace_back(entry->first)] = report.version;
+      queued_users_[entry->first] = report.version;
+      reports.push_back({entry->first, report.version, std::exchange(report.lease, {})});
       report.time = now + handover_duration;
     }
     entry = is_due && !std::exchange(report.is_repeated, false) ? scheduled_reports_.erase(entry)
                                                                 : std::next(entry);
   }
-  return users;
+  return reports;
 }
 
 Bytes PublicationTable::take_batch(Range range) {

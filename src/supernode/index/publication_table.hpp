@@ -23,8 +23,14 @@ class PublicationTable {
   /// Leaves any report to the next comparison.
   void erase_record(UserId user) { records_.erase_entry(user); }
   void cancel_standby_report(const link::SessionId& session);
-  /// Queues the reports that are due, and returns their users.
-  std::vector<UserId> release_reports(TimePoint now);
+  struct ReleasedReport {
+    UserId user{};
+    Version version;
+    /// The server that the withdrawn record names; 0 for a standby's report and a repetition.
+    Lease lease{};
+  };
+  /// Queues the reports that are due, and returns them.
+  std::vector<ReleasedReport> release_reports(TimePoint now);
 
   /// Returns the next queued records and reports of `range`; empty if there are none.
   Bytes take_batch(Range range);
@@ -39,6 +45,7 @@ class PublicationTable {
     Version version;
     /// A member takes a standby's report only once it has seen the server's lease end.
     bool is_repeated = false;
+    Lease lease{};
   };
 
   RecordPool* record_pool_;

@@ -28,40 +28,25 @@ void UpdateStream::resume_users() {
 }
 
 bool UpdateStream::can_send() const {
-  // About 150 complete records for each round trip.
-  constexpr std::uint32_t batches_in_flight_max = 48;
   return get_pending_count() > 0 && in_flight_count_ < batches_in_flight_max &&
          (!is_round_open() || queues_->pending.rbegin()->first > last_sent_user_);
-}
-
-bool UpdateStream::is_pass_start() const {
-  return !is_round_open() &&
-         (last_sent_user_ == UserId{} || queues_->pending.rbegin()->first <= last_sent_user_);
 }
 
 Bytes UpdateStream::take_batch(const RecordSource& source) {
   auto& pending = queues_.get_mutable().pending;
   // Resuming after the last user serves every user in turn.
-  auto entry = pending.upper_bound(last_sent_user_);
-  if (!is_round_open() && entry == pending.end()) {
-    entry = pending.begin();
-  }
+  auto entry = is_pass_start() ? pending.begin() : pending.upper_bound(last_sent_user_);
   Bytes batch;
   for (; entry != pending.end() && append_change(batch, entry->first, source, entry->second);
        entry = pending.erase(entry)) {
     last_sent_user_ = entry->first;
   }
+  is_pass_complete_ = entry == pending.end();
   if (!batch.empty()) {
     round_ += in_flight_count_++ == 0 ? 1 : 0;
   }
   queues_.reset_if_empty();
   return batch;
-}
-
-void UpdateStream::acknowledge_batch() {
-  if (--in_flight_count_ == 0 && get_pending_count() == 0) {
-    last_sent_user_ = {};
-  }
 }
 
 bool UpdateStream::append_change(Bytes& batch, UserId user, const RecordSource& source,

@@ -11,6 +11,9 @@ namespace cedarline::presence {
 /// For estimates of a backlog, in bytes.
 inline constexpr std::size_t update_size_mean = 250;
 
+/// About 150 complete records for each round trip.
+inline constexpr std::uint32_t batches_in_flight_max = 48;
+
 /// The base of a receiver that holds no record, and waits to be told whether there is one.
 inline constexpr Version awaited_version = {Epoch{}, 1};
 
@@ -32,12 +35,14 @@ class UpdateStream {
   bool is_empty() const { return !queues_.is_allocated(); }
   bool is_round_open() const { return in_flight_count_ > 0; }
   bool can_send() const;
-  /// Returns whether the next batch begins a pass over all queued users. Requires can_send.
-  bool is_pass_start() const;
+  /// Returns whether the last batch has ended a pass over all queued users.
+  bool is_pass_complete() const { return is_pass_complete_; }
+  /// Returns whether the next batch begins such a pass.
+  bool is_pass_start() const { return is_pass_complete_ && !is_round_open(); }
 
   /// Returns the next batch, which must be acknowledged unless it is empty. Requires can_send.
   Bytes take_batch(const RecordSource& source);
-  void acknowledge_batch();
+  void acknowledge_batch() { --in_flight_count_; }
   std::uint32_t get_round() const { return round_; }
   /// Returns the difference between the digests of `source` and of what has been sent.
   Digest compute_unsent_digest(const RecordSource& source) const;
@@ -58,6 +63,7 @@ class UpdateStream {
   UserId last_sent_user_{};
   std::uint32_t round_ = 0;
   std::uint8_t in_flight_count_ = 0;
+  bool is_pass_complete_ = true;
   Granularity granularity_;
 };
 

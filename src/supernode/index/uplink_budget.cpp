@@ -23,12 +23,14 @@ constexpr double to_bytes_per_second(double kbps) { return kbps * 1000 / 8; }
 
 }  // namespace
 
-void UplinkBudget::update_rate(TimePoint now, std::uint32_t uplink_kbps, std::size_t backlog_size) {
+void UplinkBudget::update_rate(TimePoint now, std::uint32_t uplink_kbps, std::size_t backlog_size,
+                               Duration wait_duration) {
   const double uplink = to_bytes_per_second(std::max(uplink_kbps, 1U));
   rate_max_ = std::max(uplink_share * uplink - to_bytes_per_second(reserved_kbps), uplink / 4);
   const auto backlog = static_cast<double>(backlog_size);
+  const Duration remaining_time = std::max(queue_deadline - wait_duration, maintenance_interval);
   rate_ =
-      std::min(std::max(backlog / to_seconds(queue_deadline), to_bytes_per_second(rate_kbps_min)),
+      std::min(std::max(backlog / to_seconds(remaining_time), to_bytes_per_second(rate_kbps_min)),
                rate_max_);
   burst_duration_ =
       std::min(from_seconds(to_seconds(burst_delay_max) * uplink / rate_), maintenance_interval);

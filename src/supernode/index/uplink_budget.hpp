@@ -13,8 +13,10 @@ inline constexpr std::size_t datagram_overhead = 70;
 /// behind a scarce uplink leaves it.
 class UplinkBudget {
  public:
-  /// Call it once in each maintenance_interval. `backlog_size` is in bytes.
-  void update_rate(TimePoint now, std::uint32_t uplink_kbps, std::size_t backlog_size);
+  /// Call it once in each maintenance_interval. `backlog_size` is in bytes, and its oldest part
+  /// has waited for `wait_duration`.
+  void update_rate(TimePoint now, std::uint32_t uplink_kbps, std::size_t backlog_size,
+                   Duration wait_duration = {});
   /// In bytes a second.
   double get_rate_max() const { return rate_max_; }
   /// Returns how long a new subscriber would wait for its records.

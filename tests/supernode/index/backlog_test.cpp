@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include "protocol/presence/lag_bound.hpp"
 #include "supernode/index/group.hpp"
 #include "support/presence_network.hpp"
 
@@ -98,6 +99,33 @@ TEST_F(PresenceBacklogTest, LongSubscriptionLoadsOverASlowPath) {
   const PresenceDevice& ann = add_device("ann", {0});
   network.run_for(presence_lag_max / 2);
   EXPECT_EQ(ann.shown_presence.size(), devices.size() - 1);
+}
+
+TEST_F(PresenceBacklogTest, LongListIsNotStarvedByManyShortOnes) {
+  constexpr int user_count = 300;
+  config.supernode.uplink_kbps = 100'000;
+  add_supernodes(1);
+  for (int index = 0; index < user_count; ++index) {
+    link_accounts("star", "user" + std::to_string(index));
+    link_accounts("ann", "user" + std::to_string(index));
+    add_device("user" + std::to_string(index));
+  }
+  PresenceDevice& star = add_device("star");
+  const PresenceDevice& ann = add_device("ann");
+  network.run_for(30s);
+  for (PresenceDevice& device : devices | std::views::take(user_count)) {
+    device.client.handle_command(network.now, {},
+                                 {.kind = CommandKind::set_presence, .presence = Presence::away});
+  }
+  // Every other client always has one update queued.
+  for (int count = 0; count < presence::bound::delivery / 500ms; ++count) {
+    star.client.handle_command(network.now, {},
+                               {.kind = CommandKind::set_presence,
+                                .presence = count % 2 == 0 ? Presence::away : Presence::busy});
+    network.run_for(500ms);
+  }
+  EXPECT_EQ(std::ranges::count(ann.shown_presence | std::views::values, Presence::away),
+            user_count);
 }
 
 // Only the first supernode is slow, and every client has it as its primary.

@@ -34,6 +34,19 @@ TEST_F(UplinkBudgetTest, RateIsTheBacklogOverItsDeadlineWithinTheUplink) {
   EXPECT_GT(budget.get_delay(), service_delay_max);
 }
 
+TEST_F(UplinkBudgetTest, BurstIsSentWithinTheDeadline) {
+  std::size_t backlog_size = 5'000'000;
+  for (const TimePoint start_time = now; now <= start_time + queue_deadline; now += 1ms) {
+    if (now.time_since_epoch() % maintenance_interval == Duration{}) {
+      budget.update_rate(now, 100'000, backlog_size, now - start_time);
+    }
+    for (; backlog_size > 0 && budget.is_available(now); backlog_size -= 1000) {
+      budget.charge_datagram(now, 930);
+    }
+  }
+  EXPECT_EQ(backlog_size, 0U);
+}
+
 TEST_F(UplinkBudgetTest, OnlyALastingBacklogDemandsUplinkOfTheRelay) {
   measure_rate(5000, 500'000);
   EXPECT_EQ(budget.get_demand_kbps(), 0);
