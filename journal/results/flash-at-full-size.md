@@ -56,7 +56,7 @@ Admission sees no overload, because the packets wait before its socket. Faster l
 | Resumes | 1 to 6% | 3 to 7% | |
 
 **2. Witnesses cannot confirm a flash.** Without the directory, a restarted device needs them to sign in. A witness confirms at most 200 a second, a limit that was sized for 30% in 20 minutes. About 120 witnesses served, so three or four rosters
-could confirm 600 to 800 a second, and would need five minutes. Why they reached only 170 is not traced; it is close to one roster's limit.
+could confirm 600 to 800 a second, and would need five minutes. [Most rosters probably had too few leases](../bugs/witnesses-confirm-too-few.md).
 
 Neither shows in small runs. 30,000 simulated clients are callable at 70 s, on this code and before it. 12,000 whose directory is killed at 43 s reach 87% at 90 s. The simulator's replicas have no link to fill.
 
@@ -73,7 +73,7 @@ Not tried, in the order that I would try them:
 
 1. Dial a replica over TCP only if UDP is suspect toward supernodes too, and charge a connection as its packets.
 2. Let a device whose supernode reports a silent directory leave the directory alone before its confirmation, as it does afterwards.
-3. Find the witnesses' missing capacity, and raise their limit to what their uplinks carry.
+3. Find the witnesses' missing capacity, and raise their limit to what their uplinks carry. [Done since](../bugs/witnesses-confirm-too-few.md).
 4. Bound the harness's probes of a start that takes minutes. That would lower the harness's load, not the product's.
 
 ## One core

@@ -102,6 +102,9 @@ void Supernode::prefetch_state(int depth, std::optional<UserId> sender,
 void Supernode::set_queue_delay(TimePoint now, Duration delay) {
   context_.links.set_queue_delay(now, delay);
   stall_detector_.add_delay(now, delay);
+  if (witness_host_) {
+    witness_host_->set_queue_delay(delay);
+  }
   if (estimator_) {
     estimator_->set_socket_delay(delay);
   }

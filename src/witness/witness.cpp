@@ -8,14 +8,24 @@ namespace {
 
 using directory::proto::Directive;
 
-/// A full shard asks about 28 times a second. At this limit a witness sends 440 kbit/s.
-constexpr Rate permit_rate{.units_per_second = 400, .burst_units = 800};
-/// A storm that restarts 30% of a full shard in 20 minutes needs 25 a second.
-constexpr Rate confirmation_rate{.units_per_second = 200, .burst_units = 800};
+/// A full shard asks about 28 times a second.
+constexpr Rate permit_rate_max{.units_per_second = 400, .burst_units = 800};
+/// A storm that restarts 30% of a full shard in 20 minutes needs 25 a second. Each takes three
+/// signature operations, and every 2,048 take a snapshot of the table.
+constexpr Rate confirmation_rate_max{.units_per_second = 1000, .burst_units = 800};
 // No entry leaves the log before its wait has ended.
-static_assert(2 * (permit_rate.burst_units +
-                   permit_rate.units_per_second * to_seconds(witness_wait)) <
+static_assert(2 * (permit_rate_max.burst_units +
+                   permit_rate_max.units_per_second * to_seconds(witness_wait)) <
               PermitLog::generation_size);
+/// Of the uplink, for the answers of each of the two kinds.
+constexpr double uplink_share = 0.45;
+/// With its IP and UDP headers.
+constexpr double answer_kbits = 1.1;
+/// Covers a full shard's rings, also while the estimate of the uplink is too low.
+constexpr double answers_per_second_min = 100;
+/// Between these waits in the socket, a rising share of the confirmations is dropped.
+constexpr Duration shedding_delay_min = 100ms;
+constexpr Duration shedding_delay_max = 1s;
 
 /// Between two contacts that are further apart, the directory may have been down.
 constexpr Duration contact_gap_max = 2min;
@@ -28,6 +38,12 @@ constexpr Duration directive_gap_max = 12s;
 Rate scale_burst(const Rate& rate, const Nonce& nonce) {
   const double share = 0.25 + 0.75 * (UINT8_MAX - nonce.front()) / UINT8_MAX;
   return {rate.units_per_second, rate.burst_units * share};
+}
+
+/// As in scale_burst, the highest nonces go first.
+bool is_shed(Duration queue_delay, const Nonce& nonce) {
+  return queue_delay >
+         shedding_delay_max - (shedding_delay_max - shedding_delay_min) * nonce.front() / UINT8_MAX;
 }
 
 }  // namespace
@@ -245,6 +261,17 @@ Membership* Witness::find_signing_membership(TimePoint now, const RosterId& id) 
   return is_signing ? membership : nullptr;
 }
 
+bool Witness::try_admit_request(TimePoint now, const Endpoint& source, const Inquiry& inquiry) {
+  if (inquiry.proof && is_shed(queue_delay_, inquiry.question.nonce)) {
+    return false;
+  }
+  Rate rate = inquiry.proof ? confirmation_rate_max : permit_rate_max;
+  rate.units_per_second = std::clamp(uplink_share * uplink_kbps_ / answer_kbits,
+                                     answers_per_second_min, rate.units_per_second);
+  return (inquiry.proof ? confirmation_limiter_ : permit_limiter_)
+      .try_consume(now, scale_burst(rate, inquiry.question.nonce), source.address.ip);
+}
+
 void Witness::handle_request(TimePoint now, const Endpoint& source, const WitnessRequest& request) {
   const auto& [question, proof] = request.inquiry;
   Membership* membership = find_signing_membership(now, request.roster);
@@ -252,9 +279,7 @@ void Witness::handle_request(TimePoint now, const Endpoint& source, const Witnes
                                  membership->range.contains(question.caller.user))) {
     return;
   }
-  if (!(proof ? confirmation_limiter_ : permit_limiter_)
-           .try_consume(now, scale_burst(proof ? confirmation_rate : permit_rate, question.nonce),
-                        source.address.ip)) {
+  if (!try_admit_request(now, source, request.inquiry)) {
     environment_.observer.handle_trace(overlay::Activity::witness_request_dropped);
     return;
   }

@@ -31,6 +31,10 @@ class Witness {
   /// `kind` is a result of find_due_notice. Returns the datagram.
   Bytes sign_notice(MemberNotice::Kind kind) const;
 
+  /// Both bound the rate of answers. `delay` is how long the next datagram has waited.
+  void set_uplink_kbps(std::uint32_t uplink_kbps) { uplink_kbps_ = uplink_kbps; }
+  void set_queue_delay(Duration delay) { queue_delay_ = delay; }
+
   /// Returns whether `datagram` is one that handle_datagram takes.
   static bool is_request(ByteView datagram);
   void handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram);
@@ -53,6 +57,7 @@ class Witness {
   std::uint32_t compute_wait_ms(TimePoint now, TimePoint signature_time,
                                 bool has_inherited_mark) const;
 
+  bool try_admit_request(TimePoint now, const Endpoint& source, const Inquiry& inquiry);
   void handle_request(TimePoint now, const Endpoint& source, const WitnessRequest& request);
   /// Returns null unless the witness signs for that roster now.
   Membership* find_signing_membership(TimePoint now, const RosterId& id);
@@ -69,6 +74,8 @@ class Witness {
   TimePoint start_time_;
   TimePoint directive_time_ = TimePoint::min();
   std::optional<TimePoint> directory_contact_time_;
+  std::uint32_t uplink_kbps_ = UINT32_MAX;
+  Duration queue_delay_{};
   SharedRateLimiter permit_limiter_;
   SharedRateLimiter confirmation_limiter_;
 };

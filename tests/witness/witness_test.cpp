@@ -94,6 +94,43 @@ TEST_F(WitnessTest, OverloadedWitnessesAnswerTheSameRequests) {
   EXPECT_GT(common_count, 0.8 * answer_count);
 }
 
+class WitnessRateTest : public WitnessTest {
+ protected:
+  /// Offers 2,000 confirmations a second, and returns the answers of the fourth second.
+  int count_confirmations() {
+    int answer_count = 0;
+    for (int index = 0; index < 8000; ++index, now += 500us) {
+      source.address.ip = static_cast<std::uint32_t>(random());
+      inquiry.question.nonce = random.draw_bytes<sizeof(witness::Nonce)>();
+      const std::uint64_t previous_count = drops.unauthenticated;
+      send_inquiry(inquiry);
+      answer_count += index >= 6000 && drops.unauthenticated > previous_count ? 1 : 0;
+    }
+    return answer_count;
+  }
+
+  /// Its proof fails at the first check after the limits, which spares the test the signatures.
+  witness::Inquiry inquiry = [this] {
+    join_roster();
+    witness::Inquiry invalid = make_confirmation({ann, make_epoch(1, 1)});
+    invalid.question.caller = invalid.question.callee = {ann, make_epoch(2)};
+    return invalid;
+  }();
+};
+
+TEST_F(WitnessRateTest, ConfirmationsFollowTheUplink) {
+  witness->set_uplink_kbps(5000);
+  EXPECT_NEAR(count_confirmations(), 1000, 100);
+  witness->set_uplink_kbps(1000);
+  EXPECT_NEAR(count_confirmations(), 410, 60);
+}
+
+TEST_F(WitnessRateTest, WitnessThatIsShortOfCpuTimeDropsConfirmationsButNoRings) {
+  witness->set_queue_delay(900ms);
+  EXPECT_NEAR(count_confirmations(), 220, 60);
+  EXPECT_EQ(ask_for_callee(ann, 1), granted);
+}
+
 // Tables
 
 TEST_F(WitnessTest, SignsOnlyOncePagesCoverTheRange) {

@@ -409,8 +409,16 @@ bool RosterMonitor::needs_renewal(TimePoint now, std::uint32_t rank) {
   const auto counts_for_fences = [&](const MemberState& member) {
     return is_signing(member) || member.is_erased;
   };
-  if (retirement_mark_ != 0 || count_members(is_due) == 0 ||
-      count_members(counts_for_fences) < witness::fence_quorum ||
+  const bool has_quorum = count_members(counts_for_fences) >= witness::fence_quorum;
+  if (has_quorum) {
+    quorum_time_ = now;
+  }
+  // A restart ends a lease. After a mass restart, the first members to return would otherwise get
+  // none before the last, and the roster could sign nothing if the directory failed meanwhile.
+  const bool lacks_vouchers =
+      roster_.renewal_count() > 0 && now < quorum_time_ + reboot_duration_max &&
+      count_vouchers(now) < witness::permit_quorum && count_vouchers(now) < count_signers();
+  if (retirement_mark_ != 0 || count_members(is_due) == 0 || !(has_quorum || lacks_vouchers) ||
       fences_.get_oldest_age(now) > fence_age_max) {
     renewal_need_time_.reset();
     return false;

@@ -197,6 +197,8 @@ class RosterMonitor {
   std::uint64_t renewal_proposal_id_ = 0;
   TimePoint next_renewal_time_;
   std::optional<TimePoint> renewal_need_time_;
+  /// When needs_renewal last counted a fence quorum of signers and erased members.
+  TimePoint quorum_time_ = TimePoint::min();
   /// Since when late_retirement_quorum members have been answering or erased.
   std::optional<TimePoint> contact_time_;
   TimePoint next_query_time_ = TimePoint::min();

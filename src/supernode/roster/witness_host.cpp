@@ -56,6 +56,7 @@ void WitnessHost::set_serving(bool is_serving) {
 }
 
 void WitnessHost::handle_tick(TimePoint now, bool is_reachable, const Address& address) {
+  witness_.set_uplink_kbps(context_.get_uplink_kbps());
   const bool is_usable = is_reachable || gatherer_;
   offered_key_ = is_usable ? witness_.offer_key(now) : std::nullopt;
   if (gatherer_) {

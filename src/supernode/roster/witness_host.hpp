@@ -17,6 +17,7 @@ class WitnessHost {
   static bool is_own_datagram(ByteView datagram);
   void handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram);
 
+  void set_queue_delay(Duration delay) { witness_.set_queue_delay(delay); }
   void set_serving(bool is_serving);
   /// Call every few seconds, and every second while serving. `address` is 0 if it is not known.
   void handle_tick(TimePoint now, bool is_reachable, const Address& address);

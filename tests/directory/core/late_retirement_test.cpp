@@ -46,6 +46,23 @@ TEST_F(LateRetirementTest, TakeoverWaitsForTheShortLeasesAcrossRestartsWithoutSp
   EXPECT_TRUE(device.wait_until_signed_in(deadline - network.now));
 }
 
+TEST_F(LateRetirementTest, FirstMembersBackFromAMassRestartGetLeasesForTwoMinutes) {
+  ASSERT_TRUE(wait_for_coverage());
+  stop_members(witness::roster_size - 2);
+  const auto has_lease_after_restart = [this](ScriptedWitness& witness) {
+    witness.memberships.clear();
+    witness.set_running(true);
+    network.run_for(10s);
+    return witness.memberships.begin()->second.lease_expiry > network.now;
+  };
+  const std::vector<ScriptedWitness*> members = list_latest_members();
+  network.run_for(20s);
+  EXPECT_TRUE(has_lease_after_restart(*members[0]));
+  EXPECT_TRUE(has_lease_after_restart(*members[1]));
+  network.run_for(2min);
+  EXPECT_FALSE(has_lease_after_restart(*members[2]));
+}
+
 TEST_F(LateRetirementTest, SmallerQuorumEndsNoRoster) {
   ASSERT_TRUE(wait_for_coverage());
   stop_members(absent_count_max);
