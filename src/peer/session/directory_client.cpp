@@ -94,10 +94,12 @@ void DirectoryClient::refill_budget() {
 }
 
 void DirectoryClient::set_route(TimePoint now, const overlay::NoticeRoute& route) {
+  const bool was_intact = get_route_state() == overlay::NoticeRoute::State::intact;
   outage_limiter_.set_route(route);
-  if (route.state != overlay::NoticeRoute::State::intact) {
+  if (was_intact || route.state != overlay::NoticeRoute::State::intact) {
     return;
   }
+  budget_.renew_exemption();
   for (auto& [id, exchange] : exchanges_) {
     if (std::exchange(exchange.is_limited, false) &&
         exchange.request.key.type != DatagramType::probe_request) {
@@ -291,8 +293,11 @@ void DirectoryClient::run_step(TimePoint now, Exchange& exchange) {
       now +
       std::max(step.delay_min, step.uses_all_replicas ? Duration{} : get_step_timeout(exchange));
   const bool is_background = exchange.request.is_background;
+  if (step_index == 1 && exchange.request.key.type != DatagramType::probe_request) {
+    exchange.is_exempt = budget_.try_take_exemption(now);
+  }
   // Each request's own back-off bounds its first transmissions.
-  if (step_index > 0 && context_.config.policy.jittered_backoff &&
+  if (step_index > 0 && context_.config.policy.jittered_backoff && !exchange.is_exempt &&
       !budget_.has_units(now, is_background)) {
     return;
   }

@@ -164,6 +164,8 @@ class DirectoryClient final : private link::Handler {
     bool is_history_offered = false;
     /// Whether the OutageLimiter has omitted a transmission.
     bool is_limited = false;
+    /// Its remaining steps run although the RetransmissionBudget is empty.
+    bool is_exempt = false;
     std::uint32_t replica_rotation = 0;
     std::uint8_t tunnel_step_count = 0;
     /// Observer::count_routed_sends before the first transmission of a write.

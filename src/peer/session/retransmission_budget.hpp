@@ -18,6 +18,16 @@ class RetransmissionBudget {
   /// For requests that a call or a command waits for: three whole schedules.
   static constexpr int burst_units = 64;
   static constexpr int overdraft_units_max = 3;
+  /// First transmissions can keep the budget empty, and they all take one path. So one request in
+  /// this interval may still run its whole schedule.
+  static constexpr Duration exemption_interval = 10s;
+
+  bool try_take_exemption(TimePoint now) {
+    const bool is_available = now >= exemption_time_;
+    exemption_time_ = is_available ? now + exemption_interval : exemption_time_;
+    return is_available;
+  }
+  void renew_exemption() { exemption_time_ = TimePoint::min(); }
 
   bool has_units(TimePoint now, bool is_background) const {
     return full_time_ < get_empty_time(now, is_background);
@@ -42,6 +52,7 @@ class RetransmissionBudget {
   }
 
   TimePoint full_time_ = TimePoint::min();
+  TimePoint exemption_time_ = TimePoint::min();
 };
 
 }  // namespace cedarline::peer

@@ -49,6 +49,36 @@ TEST(FailoverTest, ServiceResumesWithinOneSecondOfLosingTheLeader) {
   }
 }
 
+// Its first transmissions alone use up the device's RetransmissionBudget.
+TEST(FailoverTest, BusyDeviceFindsTheOnlyWorkingPathAfterAnOutage) {
+  for (const Duration interval : {200ms, 700ms, 1500ms}) {
+    for (std::size_t path_index = 0; path_index < 4; ++path_index) {
+      DistantWorld world(1);
+      SessionDevice& device = world.add_signed_in_device("ann");
+      bool is_served = false;
+      const auto run_lookups = [&](Duration duration) {
+        for (const TimePoint end = world.network.now + duration; world.network.now < end;
+             world.network.run_for(interval)) {
+          device.get_session().fetch_location_hint(
+              world.network.now, crypto::derive_user_id("ann"),
+              [&](TimePoint /*now*/, const auto& result) { is_served |= result.has_value(); });
+        }
+      };
+      world.network.filter = [](const Packet& /*packet*/) { return false; };
+      run_lookups(2min);
+      // Over UDP one replica works, and over TCP all do.
+      world.network.filter = [&](const Packet& packet) {
+        return !world.cluster.is_replica(packet.destination.address) ||
+               (path_index < 3
+                    ? packet.destination.address == world.cluster.replicas[path_index].host.address
+                    : is_tcp(packet));
+      };
+      run_lookups(15s);
+      EXPECT_TRUE(is_served) << to_seconds(interval) << " s, path " << path_index;
+    }
+  }
+}
+
 TEST(FailoverTest, FollowsOneValidRedirectAtOnce) {
   DistantWorld world(1);
   SessionDevice& device = world.add_signed_in_device("ann");
