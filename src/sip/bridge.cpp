@@ -9,6 +9,9 @@
 namespace cedarline::sip {
 namespace {
 
+/// Above the 400 ms between the packets of Opus's discontinuous transmission.
+constexpr Duration restart_silence_min = 1s;
+
 int to_sip_status(const Error& error) {
   const bool is_network_failure = error.cause && error.cause != CallFailureCause::callee_offline &&
                                   error.cause != CallFailureCause::timeout;
@@ -124,13 +127,23 @@ void Bridge::handle_tick(TimePoint now) {
       // A session that the directory has not confirmed may still be able to call.
       dial_user();
     }
-  } else if (stage_ == Stage::connected &&
-             now >= last_probe_time_ + context_.config.media_timeout) {
-    // A phone may be silent because of a hold or a mute, so silence alone ends no call.
+  } else if (stage_ == Stage::connected) {
+    probe_silent_dialog(now);
+  }
+}
+
+// A phone may be silent because of a hold or a mute, so silence alone ends no call.
+void Bridge::probe_silent_dialog(TimePoint now) {
+  if (restart_time_ && now >= *restart_time_ + restart_silence_min) {
+    restart_time_.reset();
+    if (now >= stream_->get_last_packet_time() + restart_silence_min) {
+      dialog_.send_probe(/*is_urgent=*/true);
+    }
+  } else if (now >= last_probe_time_ + context_.config.media_timeout) {
     last_probe_time_ = stream_->get_last_packet_time();
     if (now >= last_probe_time_ + context_.config.media_timeout) {
       last_probe_time_ = now;
-      dialog_.send_probe();
+      dialog_.send_probe(/*is_urgent=*/false);
     }
   }
 }
@@ -194,7 +207,10 @@ void Bridge::end_call(int status, const std::string& reason) {
   }
   dialog_.end_call(status, reason);
   // A hang_up would count as the user's refusal of a ring.
-  if (stage_ != Stage::awaiting_session && stage_ != Stage::ringing_user_agent) {
+  if (stage_ == Stage::ringing_user_agent && !dialog_.has_rung()) {
+    context_.session.submit_command(
+        {.kind = CommandKind::reject, .presence = Presence::offline, .call_id = call_id_});
+  } else if (stage_ != Stage::awaiting_session && stage_ != Stage::ringing_user_agent) {
     context_.session.submit_command({.kind = CommandKind::hang_up, .call_id = call_id_});
   }
   release_line(reason);

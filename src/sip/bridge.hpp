@@ -20,6 +20,8 @@ class Bridge final : public std::enable_shared_from_this<Bridge>, private Dialog
     RtpPortPool& ports;
     /// Of the phone or trunk.
     Address remote_address;
+    /// Called when a phone's requests in the dialog come from another port.
+    std::function<void(const Address& old_source, const Address& new_source)> on_route_change;
   };
 
   Bridge(const Context& context, std::shared_ptr<MediaStream> stream);
@@ -42,6 +44,9 @@ class Bridge final : public std::enable_shared_from_this<Bridge>, private Dialog
     }
   }
 
+  /// Probes the dialog without waiting for media_timeout, if the call's RTP has stopped.
+  void handle_possible_restart(TimePoint now) { restart_time_ = now; }
+
   /// Whether it occupies its line.
   bool is_active() const { return stage_ != Stage::ended; }
   bool is_closed() const { return !is_active() && dialog_.is_closed(); }
@@ -59,6 +64,9 @@ class Bridge final : public std::enable_shared_from_this<Bridge>, private Dialog
 
   void handle_media(const MediaSettings& settings, bool is_held) override;
   void handle_answer() override;
+  void handle_route_change(const Address& old_source, const Address& new_source) override {
+    context_.on_route_change(old_source, new_source);
+  }
   void handle_end(int status) override;
 
   /// The result does nothing once the call has ended.
@@ -66,6 +74,7 @@ class Bridge final : public std::enable_shared_from_this<Bridge>, private Dialog
   void dial_user();
   void handle_dial_reply(const Reply& reply);
   void handle_answer_reply(const Reply& reply);
+  void probe_silent_dialog(TimePoint now);
   void forward_hold();
   void store_media_source();
   void release_line(std::string_view cause);
@@ -82,6 +91,8 @@ class Bridge final : public std::enable_shared_from_this<Bridge>, private Dialog
   std::vector<Event> early_events_;
   TimePoint sign_in_deadline_;
   TimePoint last_probe_time_;
+  /// Of a sign that the phone has restarted, until the RTP of restart_silence_min has been checked.
+  std::optional<TimePoint> restart_time_;
   Stage stage_ = Stage::awaiting_session;
   bool is_held_by_user_agent_ = false;
   bool has_forwarded_hold_ = false;

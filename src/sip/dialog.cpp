@@ -5,6 +5,7 @@
 
 #include <fmt/format.h>
 
+#include "crypto/secure_random.hpp"
 #include "runtime/clock.hpp"
 
 namespace cedarline::sip {
@@ -12,7 +13,13 @@ namespace {
 
 /// Longer than the 32 s after which a transaction times out.
 constexpr Duration closing_timeout = 40s;
-/// After crossed re-INVITEs (RFC 3261, section 14.1), or another refusal of one.
+/// After a provisional response, the transaction of an INVITE no longer times out.
+constexpr Duration reinvite_timeout = 32s;
+/// How long a BYE waits for the response to a re-INVITE, which needs its ACK.
+constexpr Duration closing_reinvite_timeout = 1s;
+/// It covers four transmissions.
+constexpr Duration probe_timeout = 4s;
+/// After a refusal of a re-INVITE other than 491.
 constexpr Duration reinvite_delay = 2500ms;
 /// After so many in a row the call ends, because the other end would never be heard again.
 constexpr int refused_resume_count_max = 5;
@@ -24,6 +31,14 @@ Home create_home() { return Home(static_cast<su_home_t*>(su_home_new(sizeof(su_h
 
 std::string format_route(const Address& address) {
   return fmt::format("sip:{};transport=udp", to_string(address));
+}
+
+/// After crossed re-INVITEs, the two ends draw from disjoint ranges (RFC 3261, section 14.1).
+Duration draw_collision_delay(bool owns_call_id) {
+  crypto::SecureRandom random;
+  const auto step_count =
+      static_cast<int>(owns_call_id ? 210 + random.draw_below(191) : random.draw_below(201));
+  return step_count * 10ms;
 }
 
 }  // namespace
@@ -112,6 +127,8 @@ void Dialog::end_call(int status, const std::string& reason) {
   } else if (previous_state == State::outgoing) {
     // The stack delays it until a provisional response has come.
     nta_outgoing_destroy(nta_outgoing_tcancel(sent_request_.get(), nullptr, nullptr, TAG_END()));
+  } else if (sent_request_ && nta_outgoing_method(sent_request_.get()) == sip_method_invite) {
+    request_deadline_ = runtime::read_boot_clock() + closing_reinvite_timeout;
   } else {
     sent_request_.reset();
     send_due_request();
@@ -125,8 +142,9 @@ void Dialog::set_hold(bool is_holding) {
 
 // A user agent may accept OPTIONS without looking for its dialog, but must refuse such an INFO with
 // 481 (RFC 2976, section 2.2).
-void Dialog::send_probe() {
+void Dialog::send_probe(bool is_urgent) {
   if (state_ == State::established && !sent_request_) {
+    is_probe_urgent_ = is_urgent;
     send_request(sip_method_info);
   }
 }
@@ -135,7 +153,21 @@ void Dialog::handle_tick(TimePoint now) {
   if (state_ == State::closing && now >= closing_deadline_) {
     close_dialog(408);
   }
+  if (sent_request_ && now >= request_deadline_) {
+    handle_request_timeout();
+  }
   send_due_request();
+}
+
+void Dialog::handle_request_timeout() {
+  const bool is_info = nta_outgoing_method(sent_request_.get()) == sip_method_info;
+  sent_request_.reset();
+  if (is_info) {
+    // Some user agents and firewalls drop a method that they do not know.
+    send_request(sip_method_options);
+  } else {
+    fail_call(408);
+  }
 }
 
 void Dialog::update_route(const Address& source) {
@@ -159,7 +191,11 @@ int Dialog::handle_request(nta_incoming_t* transaction, const sip_t& request) {
   if (request.sip_to->a_tag == nullptr) {
     return 481;
   }
+  const Address old_destination = destination_;
   update_route(source);
+  if (is_active() && destination_ != old_destination) {
+    context_.observer.handle_route_change(old_destination, destination_);
+  }
   switch (method) {
     case sip_method_invite:
       return handle_reinvite(transaction, request);
@@ -191,6 +227,11 @@ int Dialog::handle_reinvite(nta_incoming_t* transaction, const sip_t& request) {
       (sent_request_ && nta_outgoing_method(sent_request_.get()) == sip_method_invite)) {
     return 491;
   }
+  if (request.sip_require != nullptr) {
+    nta_incoming_treply(transaction, SIP_420_BAD_EXTENSION, SIPTAG_UNSUPPORTED(request.sip_require),
+                        TAG_END());
+    return 420;
+  }
   if (!prepare_description(request)) {
     return 488;
   }
@@ -203,7 +244,7 @@ int Dialog::handle_reinvite(nta_incoming_t* transaction, const sip_t& request) {
 bool Dialog::prepare_description(const sip_t& request) {
   const std::string_view offer = get_body(request);
   const std::optional<std::string> description = offer.empty()
-                                                     ? negotiator_.create_offer(is_holding_)
+                                                     ? negotiator_.create_full_offer(is_holding_)
                                                      : negotiator_.answer_offer(offer, is_holding_);
   if (description) {
     description_ = *description;
@@ -285,6 +326,11 @@ void Dialog::send_request(sip_method_t method, bool is_challenged) {
   };
   sent_request_ = is_invite ? context_.stack.start_invite(call_id_, route, create_transaction)
                             : ClientTransaction(create_transaction());
+  request_deadline_ = no_deadline;
+  if (method == sip_method_info || (method == sip_method_options && is_probe_urgent_) ||
+      (is_invite && is_confirmed_)) {
+    request_deadline_ = runtime::read_boot_clock() + (is_invite ? reinvite_timeout : probe_timeout);
+  }
   if (!sent_request_) {
     close_dialog(500);
   }
@@ -315,11 +361,13 @@ void Dialog::handle_response(const sip_t* response) {
   } else if (method == sip_method_invite) {
     handle_reinvite_refusal(status);
   }
+  send_due_request();
 }
 
 // A collision or a resume is repeated. A phone that refuses a hold gets silence.
 void Dialog::handle_reinvite_refusal(int status) {
-  reinvite_time_ = runtime::read_boot_clock() + reinvite_delay;
+  reinvite_time_ = runtime::read_boot_clock() +
+                   (status == 491 ? draw_collision_delay(!request_uri_.empty()) : reinvite_delay);
   if (status == 491 || should_hold_ != has_offered_hold_) {
     return;
   }
@@ -336,11 +384,16 @@ void Dialog::handle_invite_success(nta_outgoing_t* transaction, const sip_t& res
     nta_leg_rtag(leg_.get(), response.sip_to->a_tag);
   }
   nta_leg_client_reroute(leg_.get(), response.sip_record_route, response.sip_contact, is_first);
+  // The ACK repeats the INVITE's credentials (RFC 3261, section 13.2.2.4).
+  const Message invite(nta_outgoing_getrequest(transaction));
+  const sip_t* const request = sip_object(invite.get());
   // The stack keeps the ACK for repeated responses. Without its branch, the stack would search for
   // the INVITE, and abort if the response's headers differ.
   nta_outgoing_destroy(nta_outgoing_tcreate(
       leg_.get(), nullptr, nullptr, URL_STRING_MAKE(format_route(destination_).c_str()),
       SIP_METHOD_ACK, nullptr, SIPTAG_CSEQ(response.sip_cseq),
+      TAG_IF(request != nullptr, SIPTAG_AUTHORIZATION(request->sip_authorization)),
+      TAG_IF(request != nullptr, SIPTAG_PROXY_AUTHORIZATION(request->sip_proxy_authorization)),
       NTATAG_ACK_BRANCH(nta_outgoing_branch(transaction)), TAG_END()));
   if (is_active()) {
     state_ = State::established;
@@ -355,7 +408,6 @@ void Dialog::handle_invite_success(nta_outgoing_t* transaction, const sip_t& res
   if (is_first && is_active()) {
     context_.observer.handle_answer();
   }
-  send_due_request();
 }
 
 void Dialog::send_due_request() {

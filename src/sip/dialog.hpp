@@ -21,6 +21,8 @@ class Dialog {
     virtual void handle_media(const MediaSettings& settings, bool is_held) = 0;
     /// The other end has answered an outgoing call.
     virtual void handle_answer() = 0;
+    /// The other end's requests now come from another port.
+    virtual void handle_route_change(const Address& old_source, const Address& new_source) = 0;
     /// `status` is the response that has failed the call, or 0 after a BYE or CANCEL.
     virtual void handle_end(int status) = 0;
   };
@@ -50,8 +52,9 @@ class Dialog {
   /// Sends CANCEL or BYE, or refuses an unanswered incoming call with `status`.
   void end_call(int status, const std::string& reason = "");
   void set_hold(bool is_holding);
-  /// Ends the call unless the other end confirms that it still has the dialog.
-  void send_probe();
+  /// Ends the call unless the other end confirms that it still has the dialog. `is_urgent` shortens
+  /// the wait for a silent one from 36 s to 8 s.
+  void send_probe(bool is_urgent);
   void handle_tick(TimePoint now);
   /// Takes the source of a phone's request, whose port its NAT may have changed.
   void update_route(const Address& source);
@@ -78,6 +81,7 @@ class Dialog {
 
   void send_request(sip_method_t method, bool is_challenged = false);
   void handle_response(const sip_t* response);
+  void handle_request_timeout();
   void handle_reinvite_refusal(int status);
   void handle_invite_success(nta_outgoing_t* transaction, const sip_t& response);
   /// Sends the BYE or re-INVITE that is due, unless another transaction has to finish first.
@@ -107,6 +111,8 @@ class Dialog {
   /// The SDP of the INVITE in progress, or of its acceptance.
   std::string description_;
   RateLimiter request_limiter_;
+  /// When the dialog stops waiting for the final response to sent_request_.
+  TimePoint request_deadline_ = no_deadline;
   TimePoint reinvite_time_;
   TimePoint closing_deadline_;
   int refused_resume_count_ = 0;
@@ -116,6 +122,7 @@ class Dialog {
   /// The other end has sent BYE, has accepted one, or has denied the dialog.
   bool has_remote_ended_ = false;
   bool has_rung_ = false;
+  bool is_probe_urgent_ = false;
   bool expects_answer_in_ack_ = false;
   bool should_hold_ = false;
   bool is_holding_ = false;

@@ -30,7 +30,8 @@ class Gateway {
       : config_(config),
         state_lock_(config.state_directory),
         authenticator_(config, runtime::read_boot_clock(), crypto::SecureRandom().draw_bytes<32>()),
-        stack_(config.listen_address, std::bind_front(&Gateway::handle_request, this)),
+        stack_(config.listen_address, std::bind_front(&Gateway::handle_request, this),
+               std::bind_front(&Gateway::is_trunk_source, this)),
         media_pool_(config),
         resources_{config, stack_, media_pool_, sign_in_slots_,
                    std::bind_front(&Gateway::has_capacity, this)} {
@@ -71,6 +72,12 @@ class Gateway {
   bool has_capacity() const {
     return !is_shutting_down_ &&
            std::cmp_less(std::ranges::count_if(lines_, &Line::has_call), config_.calls_max);
+  }
+
+  bool is_trunk_source(std::uint32_t ip) const {
+    return std::ranges::any_of(config_.user_agents, [ip](const UserAgentConfig& user_agent) {
+      return user_agent.is_trunk_source(ip);
+    });
   }
 
   void handle_request(Message request) {

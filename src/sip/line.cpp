@@ -38,9 +38,10 @@ void Line::handle_register(Message request) {
        contact = contact->m_next) {
     url_t url = *contact->m_url;
     url.url_headers = nullptr;
-    const Registration registration{
-        url_as_string(msg_home(request.get()), &url), get_source_address(request.get()),
-        now + get_requested_lifetime(*contact, fields), now + keepalive_interval};
+    const Registration registration{url_as_string(msg_home(request.get()), &url),
+                                    fields.sip_call_id->i_id, get_source_address(request.get()),
+                                    now + get_requested_lifetime(*contact, fields),
+                                    now + keepalive_interval};
     const bool is_removal = registration.expiry_time == now;
     if (url.url_type != url_sip && !(is_removal && url.url_type == url_any)) {
       if (contact != fields.sip_contact) {
@@ -60,6 +61,9 @@ void Line::handle_register(Message request) {
   if (addition && registration_ && (is_removed || addition->contact == registration_->contact) &&
       has_call()) {
     bridges_.back()->update_route(registration_->source, addition->source);
+  }
+  if (addition && has_call() && (!registration_ || registration_->call_id != addition->call_id)) {
+    bridges_.back()->handle_possible_restart(now);
   }
   if (addition || is_removed) {
     registration_ = addition;
@@ -94,7 +98,20 @@ void Line::complete_registration(TimePoint now) {
   }
 }
 
+void Line::move_registration(const Address& old_source, const Address& new_source) {
+  if (registration_ && registration_->source == old_source) {
+    registration_->source = new_source;
+  }
+}
+
 void Line::handle_invite(Message request, const std::string& callee) {
+  const Address remote_address = get_response_address(request.get());
+  // The registered phone dials from a new port if its NAT has lost its mapping.
+  if (const sip_contact_t* contact = sip_object(request.get())->sip_contact;
+      registration_ && contact != nullptr &&
+      registration_->contact == url_as_string(msg_home(request.get()), contact->m_url)) {
+    registration_->source = remote_address;
+  }
   const auto refuse_call = [&](int status, const char* phrase) {
     nta_incoming_treply(resources_.stack.create_transaction(std::move(request), nullptr).get(),
                         status, phrase, TAG_END());
@@ -108,8 +125,9 @@ void Line::handle_invite(Message request, const std::string& callee) {
       refuse_call(403, superseded_phrase);
     }
   } else if (has_call()) {
+    bridges_.back()->handle_possible_restart(runtime::read_boot_clock());
     refuse_call(SIP_486_BUSY_HERE);
-  } else if (Bridge* bridge = open_bridge(get_source_address(request.get()))) {
+  } else if (Bridge* bridge = open_bridge(remote_address)) {
     session_.set_active(true);
     bridge->call_cedarline_user(std::move(request), callee);
   } else {
@@ -193,9 +211,10 @@ Bridge* Line::open_bridge(const Address& remote_address) {
   if (bridges_.size() > closing_bridge_count_max) {
     bridges_.erase(bridges_.begin());
   }
-  const Bridge::Context context{resources_.config, user_agent_, config_,
-                                resources_.stack,  session_,    resources_.media_pool.get_ports(),
-                                remote_address};
+  const Bridge::Context context{resources_.config, user_agent_,
+                                config_,           resources_.stack,
+                                session_,          resources_.media_pool.get_ports(),
+                                remote_address,    std::bind_front(&Line::move_registration, this)};
   return bridges_.emplace_back(std::make_shared<Bridge>(context, std::move(stream))).get();
 }
 

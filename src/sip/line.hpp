@@ -40,6 +40,8 @@ class Line {
  private:
   struct Registration {
     std::string contact;
+    /// A phone keeps it until it restarts (RFC 3261, section 10.2).
+    std::string call_id;
     Address source;
     TimePoint expiry_time;
     TimePoint keepalive_time;
@@ -48,6 +50,7 @@ class Line {
   void handle_event(const Event& event);
   void handle_ring(const Event& ring);
   void complete_registration(TimePoint now);
+  void move_registration(const Address& old_source, const Address& new_source);
   /// Returns null if the gateway is at one of its limits.
   Bridge* open_bridge(const Address& remote_address);
 

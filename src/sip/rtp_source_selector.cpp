@@ -36,9 +36,10 @@ void RtpSourceSelector::apply_description(const Address& stated_address, std::ui
     is_replaceable_ = true;
     return;
   }
-  retired_address_ = selected_ ? std::optional(selected_->address) : std::nullopt;
-  is_retired_source_accepted_ =
-      selected_ && is_direct() && selected_->address.port != stated_address_.port;
+  if (selected_) {
+    retired_address_ = selected_->address;
+    is_retired_source_accepted_ = is_direct() && selected_->address.port != stated_address_.port;
+  }
   retired_packet_count_ = 0;
   selected_.reset();
   stated_address_ = stated_address;

@@ -163,6 +163,19 @@ std::string SdpNegotiator::create_offer(bool is_holding) {
   return format_description(offered_formats_, true, !is_holding);
 }
 
+std::string SdpNegotiator::create_full_offer(bool is_holding) {
+  has_offered_hold_ = is_holding;
+  offered_formats_ = supported_formats_;
+  if (settings_) {
+    const PayloadFormat current{settings_->codec, settings_->received_payload_type};
+    std::erase_if(offered_formats_, [&](const PayloadFormat& format) {
+      return format.codec == current.codec || format.payload_type == current.payload_type;
+    });
+    offered_formats_.insert(offered_formats_.begin(), current);
+  }
+  return format_description(offered_formats_, true, !is_holding);
+}
+
 bool SdpNegotiator::apply_answer(std::string_view text) {
   for (const Section& section : parse_media_sections(text)) {
     if (const auto match = match_formats(list_formats(section), offered_formats_)) {

@@ -38,6 +38,9 @@ class SdpNegotiator {
   bool apply_answer(std::string_view text);
   /// After the first exchange it offers only the codec in use.
   std::string create_offer(bool is_holding);
+  /// For an INVITE without an offer, which may be for a new party (RFC 3261, section 14.2). The
+  /// codec in use is first, and keeps its payload type.
+  std::string create_full_offer(bool is_holding);
 
   /// Set by the first exchange.
   const std::optional<MediaSettings>& get_settings() const { return settings_; }

@@ -7,19 +7,30 @@
 #include <sofia-sip/nta_stateless.h>
 #include <sofia-sip/sip_header.h>
 #include <sofia-sip/sip_status.h>
+#include <sofia-sip/sip_util.h>
 #include <sofia-sip/su_log.h>
 #include <sofia-sip/tport_tag.h>
 #include <sys/eventfd.h>
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
 #include "base/check.hpp"
 #include "base/result.hpp"
 #include "runtime/sockets.hpp"
+#include "sip/gateway_config.hpp"
 
 namespace cedarline::sip {
 namespace {
+
+/// Of the stack that runs on this thread. Sofia passes no context to a header's parser.
+thread_local const SipStack::SourceFilter* current_trunk_filter = nullptr;
+
+bool needs_source_port(const sip_via_t& via, const Address& source) {
+  return current_trunk_filter == nullptr || !(*current_trunk_filter)(source.ip) ||
+         parse_ip(via.v_host).value_or(source.ip) != source.ip;
+}
 
 /// Sofia responds at the host that a request's Via names, and resolves a name there with a blocking
 /// call, which would let anyone stall the gateway. So the topmost Via must name an IP, and no
@@ -28,12 +39,18 @@ issize_t parse_via(su_home_t* home, msg_header_t* header, char* text, isize_t si
   header->sh_class = sip_via_class;
   const issize_t result = sip_via_class->hc_parse(home, header, text, size);
   // The parser's `home` is the message, which gets each header after it is parsed.
-  if (sip_object(reinterpret_cast<msg_t*>(home))->sip_via != nullptr) {
+  auto* const message = reinterpret_cast<msg_t*>(home);
+  if (sip_object(message)->sip_via != nullptr) {
     return result;
   }
   const auto* via = reinterpret_cast<const sip_via_t*>(header);
   if (result < 0 || via->v_maddr != nullptr) {
     return -1;
+  }
+  // Sofia sets its value.
+  if (via->v_rport == nullptr && sip_object(message)->sip_request != nullptr &&
+      needs_source_port(*via, get_source_address(message))) {
+    msg_header_replace_param(home, header->sh_common, "rport");
   }
   if (via->v_received != nullptr) {
     return host_is_ip_address(via->v_received) != 0 ? result : -1;
@@ -75,8 +92,10 @@ const msg_mclass_t* initialize_library() {
 
 }  // namespace
 
-SipStack::SipStack(const Address& address, RequestHandler handle_request)
+SipStack::SipStack(const Address& address, RequestHandler handle_request,
+                   SourceFilter is_trunk_source)
     : handle_request_(std::move(handle_request)),
+      is_trunk_source_(std::move(is_trunk_source)),
       wakeup_descriptor_(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)) {
   static const msg_mclass_t* const message_class = initialize_library();
   root_.reset(su_root_create(nullptr));
@@ -103,11 +122,11 @@ SipStack::SipStack(const Address& address, RequestHandler handle_request)
     return 0;
   };
   const std::string url = fmt::format("sip:{};transport=udp", to_string(address));
-  // Responses go to the source port even without `rport` (2), and a long request stays on UDP.
+  // A long request stays on UDP.
   agent_.reset(nta_agent_create(
       root_.get(), URL_STRING_MAKE(url.c_str()), handle_message,
       reinterpret_cast<nta_agent_magic_t*>(this), NTATAG_UA(1), NTATAG_MCLASS(message_class),
-      NTATAG_MAXSIZE(message_size_max), NTATAG_SERVER_RPORT(2), NTATAG_CLIENT_RPORT(1),
+      NTATAG_MAXSIZE(message_size_max), NTATAG_SERVER_RPORT(1), NTATAG_CLIENT_RPORT(1),
       NTATAG_UDP_MTU(UINT16_MAX), TPTAG_STUN_SERVER(0), TPTAG_UDP_RMEM(4 << 20), TAG_END()));
   if (!agent_) {
     // Sofia loses the cause.
@@ -117,7 +136,11 @@ SipStack::SipStack(const Address& address, RequestHandler handle_request)
   }
 }
 
-void SipStack::run_step(Duration timeout) { su_root_step(root_.get(), timeout / 1ms); }
+void SipStack::run_step(Duration timeout) {
+  current_trunk_filter = &is_trunk_source_;
+  su_root_step(root_.get(), timeout / 1ms);
+  current_trunk_filter = nullptr;
+}
 
 void SipStack::post(std::function<void()> callback) {
   const std::lock_guard lock(mutex_);
@@ -205,6 +228,17 @@ void SipStack::end_forked_dialog(Message response) {
 
 Address get_source_address(msg_t* message) {
   return runtime::to_address(msg_addr(message)->su_sin);
+}
+
+Address get_response_address(msg_t* request) {
+  Address address = get_source_address(request);
+  const sip_via_t* const via = sip_object(request)->sip_via;
+  if (std::uint32_t port = 0; via != nullptr && via->v_rport == nullptr &&
+                              absl::SimpleAtoi(sip_via_port(via, nullptr), &port) && port != 0 &&
+                              port <= UINT16_MAX) {
+    address.port = static_cast<std::uint16_t>(port);
+  }
+  return address;
 }
 
 std::string get_url_user(const url_t* url) {

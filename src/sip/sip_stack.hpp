@@ -31,8 +31,12 @@ class SipStack {
   /// Gets each request that belongs to no transaction or dialog. The stack has no state for it yet.
   using RequestHandler = std::function<void(Message request)>;
 
-  /// Throws InputError if `address` cannot be bound.
-  SipStack(const Address& address, RequestHandler handle_request);
+  using SourceFilter = std::function<bool(std::uint32_t ip)>;
+
+  /// Responses go to the source port, as a phone behind a NAT needs. Only a request without `rport`
+  /// whose source passes `is_trunk_source`, and whose Via shows no NAT, gets them at its Via's port
+  /// (RFC 3261, section 18.2.2). Throws InputError if `address` cannot be bound.
+  SipStack(const Address& address, RequestHandler handle_request, SourceFilter is_trunk_source);
 
   nta_agent_t* get_agent() const { return agent_.get(); }
   /// Handles the messages, timers and posted callbacks that become due within `timeout`.
@@ -69,6 +73,7 @@ class SipStack {
   void end_forked_dialog(Message response);
 
   RequestHandler handle_request_;
+  SourceFilter is_trunk_source_;
   std::deque<InviteRoute> invite_routes_;
   runtime::Descriptor wakeup_descriptor_;
   std::mutex mutex_;
@@ -78,6 +83,8 @@ class SipStack {
 };
 
 Address get_source_address(msg_t* message);
+/// Returns the address at which the sender of `request` gets its responses.
+Address get_response_address(msg_t* request);
 /// Without escapes and the parameters of a telephone number (RFC 3261, section 19.1.6), and in
 /// lower case.
 std::string get_url_user(const url_t* url);

@@ -165,6 +165,7 @@ class UserAgent:
             bound_socket.settimeout(DEFAULT_TIMEOUT)
         self.ip, port = self.socket.getsockname()
         self.host = f"{self.ip}:{port}"
+        self.sending_socket: socket.socket | None = None
         self.dialog: dict[str, str] = {}
         self.sent_headers: dict[str, str] = {}
         self._request_uri = ""
@@ -182,7 +183,8 @@ class UserAgent:
                    **({"Content-Type": "application/sdp"} if body else {}),
                    "Content-Length": str(len(body))}
         lines = [start_line, *(f"{name}: {value}" for name, value in headers.items()), "", body]
-        self.socket.sendto("\r\n".join(lines).encode(), self.gateway_address)
+        (self.sending_socket or self.socket).sendto("\r\n".join(lines).encode(),
+                                                    self.gateway_address)
 
     def wait_for_message(self, method: str, status_min: int = 0) -> SipMessage:
         """Consume a request, or with `status_min` a response to the last request of `method`."""

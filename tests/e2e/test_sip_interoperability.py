@@ -1,4 +1,4 @@
-"""NATs, restarted phones and proxies. Only `pytest.fail` counts as an expected failure."""
+"""NATs, restarted phones and proxies."""
 
 import re
 import select
@@ -9,7 +9,6 @@ from pathlib import Path
 import pytest
 
 from driver import DEFAULT_TIMEOUT, Network, read_clock
-from known_issues import mark_known_issue
 from sip import (SIP_PASSWORD, Gateway, UserAgent, create_accounts, format_line, format_phone,
                  parse_message, receive_datagrams)
 from test_sip_gateway import answer_dial, start_callee
@@ -66,7 +65,6 @@ def test_call_ends_if_a_restarted_phone_accepts_every_options(network: Network) 
                 probe_count += 1
 
 
-@mark_known_issue("trunk-responses-ignore-port-of-via")
 def test_response_to_a_trunk_goes_to_the_port_in_via(network: Network) -> None:
     trunk = start_trunk(network)
     listening_socket = trunk.socket
@@ -77,6 +75,39 @@ def test_response_to_a_trunk_goes_to_the_port_in_via(network: Network) -> None:
     assert readable
     if listening_socket not in readable:
         pytest.fail("the response went to the source port")
+
+
+def test_trunk_that_sends_from_another_port_gets_the_requests_of_its_call(network: Network) -> None:
+    trunk = start_trunk(network)
+    bob = start_callee(network, "bob")
+    trunk.sending_socket = network.enter_context(socket.socket(type=socket.SOCK_DGRAM))
+    trunk.sending_socket.bind((trunk.ip, 0))
+    trunk.dial("bob", caller="1001")
+    call_id, _ = answer_dial(trunk, bob)
+    assert trunk.run_request("OPTIONS").status == 200
+    bob.run_command("hang_up", call_id=call_id)
+    trunk.accept_request("BYE")
+
+
+def test_response_goes_to_the_source_port_of_a_phone_or_of_a_nat(network: Network) -> None:
+    trunk, phone = start_trunk(network), UserAgent(network, "ann", host_index=4)
+    phone.open_dialog("bob")
+    for sender, sent_by in ((trunk, "192.0.2.1:9"), (trunk, f"{trunk.ip}:9;rport"),
+                            (phone, f"{phone.ip}:9")):
+        assert sender.run_request(
+            "OPTIONS", Via=f"SIP/2.0/UDP {sent_by};branch=z9hG4bK1").status == 200
+
+
+def test_call_of_a_phone_that_ignores_info_continues(network: Network) -> None:
+    Gateway(network, 'media_timeout = "1 s"\n' + format_phone("ann"))
+    bob = start_callee(network, "bob")
+    phone = UserAgent(network, "ann")
+    phone.dial("bob")
+    answer_dial(phone, bob)
+    phone.wait_for_message("INFO")
+    phone.accept_request("OPTIONS")
+    phone.wait_for_message("INFO")
+    assert not bob.list_events("call_ended")
 
 
 def test_response_repeats_a_lower_via_unchanged(network: Network) -> None:

@@ -73,6 +73,64 @@ def test_refused_resume_is_repeated(network: Network) -> None:
     assert "a=sendrecv" in phone.wait_for_message("INVITE").body
 
 
+def test_reinvites_follow_rfc_3261(network: Network) -> None:
+    trunk = UserAgent(network, "pbx")
+    Gateway(network, f'[[trunk]]\naddress = "{trunk.host}"\nsip_user = "pbx"\n'
+                     f'sip_password = "{SIP_PASSWORD}"\n'
+            + format_line("ann", "1001")).wait_for_log("signed in")
+    bob = start_callee(network, "bob")
+    call_id = bob.run_command("call", user="ann")["call_id"]
+    trunk.respond(trunk.wait_for_message("INVITE"), 407, "",
+                  **{"Proxy-Authenticate": 'Digest realm="pbx", nonce="a"'})
+    trunk.wait_for_message("ACK")
+    invite = trunk.wait_for_message("INVITE")
+    trunk.respond(invite, 200, trunk.format_sdp())
+    assert (trunk.wait_for_message("ACK").headers.get("Proxy-Authorization")
+            == invite.headers["Proxy-Authorization"])
+    bob.wait_for_event("call_connected", call_id=call_id)
+
+    assert trunk.run_request("INVITE", trunk.format_sdp(), Require="timer").status == 420
+    # As in a transfer to a phone with another codec.
+    trunk.send_request("INVITE")
+    response = trunk.wait_for_final_response("INVITE", trunk.format_sdp(payload_type=8))
+    assert "RTP/AVP 0 111 8" in response.body
+    wait_until(lambda: trunk.rtp_socket.recv(1500)[1] & 0x7f == 8)
+
+    bob.run_command("set_hold", call_id=call_id, held=True)
+    invite = trunk.wait_for_message("INVITE")
+    bob.run_command("hang_up", call_id=call_id)
+    trunk.respond(invite, 100)
+    trunk.accept_request("BYE")
+
+
+def test_answer_to_a_hold_gets_its_ack_after_a_hang_up(network: Network) -> None:
+    gateway = Gateway(network, format_phone("ann"))
+    bob = start_callee(network, "bob")
+    phone = UserAgent(network, "ann")
+    phone.dial("bob")
+    call_id, _ = answer_dial(phone, bob)
+    bob.run_command("set_hold", call_id=call_id, held=True)
+    invite = phone.wait_for_message("INVITE")
+    bob.run_command("hang_up", call_id=call_id)
+    gateway.wait_for_log("has ended")
+    phone.respond(invite, 200, phone.format_sdp("recvonly"))
+    assert phone.wait_for_message("ACK").headers["CSeq"] == invite.headers["CSeq"].replace(
+        "INVITE", "ACK")
+    phone.accept_request("BYE")
+
+
+def test_registration_follows_a_phone_that_dials_from_a_new_port(network: Network) -> None:
+    Gateway(network, format_phone("ann"))
+    bob = start_callee(network, "bob")
+    phone = register_phone(network, "ann")
+    phone.socket = network.enter_context(socket.socket(type=socket.SOCK_DGRAM))
+    phone.socket.bind((phone.ip, 0))
+    phone.socket.settimeout(DEFAULT_TIMEOUT)
+    assert phone.get_dial_status("nobody") == 404
+    bob.run_command("call", user="ann")
+    phone.wait_for_message("INVITE")
+
+
 def test_phone_is_reached_after_a_change_of_its_contact_or_port(network: Network) -> None:
     Gateway(network, format_phone("ann"))
     bob = start_callee(network, "bob")

@@ -118,6 +118,31 @@ TEST_F(RtpSourceSelectorTest, RetiredStreamThatLastsIsReplacedOnlyAfterItHasStop
   EXPECT_THAT(selector.list_destination_ports(), ElementsAre(51));
 }
 
+TEST_F(RtpSourceSelectorTest, StreamStaysRetiredAfterASecondNewAddress) {
+  describe_address(private_ip, 4000);
+  EXPECT_TRUE(send_packet(50, 7, 0));
+  describe_address(private_ip, 4002);
+  describe_address(private_ip, 4004);
+  EXPECT_FALSE(send_packet(50, 7, 1));
+  EXPECT_TRUE(send_packet(51, 8, 1));
+}
+
+// journal/bugs/stray-packet-takes-call-after-reinvite.md
+TEST_F(RtpSourceSelectorTest, ExpectedFailureStrayStreamTakesNoCallAfterAReinvite) {
+  describe_address(private_ip, 4000);
+  send_packet(50, 7, 0);
+  describe_address(private_ip, 4002);
+  send_packet(50, 7, 1);
+  EXPECT_FALSE(send_packet(51, 8, 1));
+}
+
+// journal/bugs/old-sip-phone-takes-next-call.md
+TEST_F(RtpSourceSelectorTest, ExpectedFailureOldPhoneThatHasNeverSentTakesNoCall) {
+  describe_address(private_ip, 4000);
+  const bool is_old_phone_accepted = send_packet(50, 7, 0);
+  EXPECT_TRUE(send_packet(51, 8, 0) && !is_old_phone_accepted);
+}
+
 TEST_F(RtpSourceSelectorTest, TrunkReceivesOnlyOnItsStatedPort) {
   selector = RtpSourceSelector(/*is_trunk=*/true);
   for (const std::uint16_t port : {4000, 4002}) {

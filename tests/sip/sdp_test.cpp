@@ -73,6 +73,15 @@ TEST_F(SdpTest, AnswerToItsOwnHoldIsNoHoldOfTheOtherEnd) {
   EXPECT_TRUE(negotiator.is_held());
 }
 
+TEST_F(SdpTest, OfferForAnInviteWithoutOneHasEachCodec) {
+  const std::string opus_audio = "m=audio 4000 RTP/AVP 96\r\na=rtpmap:96 opus/48000/2";
+  ASSERT_TRUE(negotiator.answer_offer(describe_media(opus_audio), false));
+  EXPECT_THAT(negotiator.create_full_offer(false), HasSubstr("RTP/AVP 96 0\r\n"));
+  ASSERT_TRUE(negotiator.apply_answer(describe_media(pcmu_audio)));
+  EXPECT_EQ(negotiator.get_settings()->codec, Codec::pcmu);
+  EXPECT_THAT(negotiator.create_full_offer(false), HasSubstr("RTP/AVP 0 111\r\n"));
+}
+
 TEST_F(SdpTest, EachEndReceivesThePayloadTypeThatItHasNamed) {
   EXPECT_THAT(negotiator.create_offer(false), HasSubstr("RTP/AVP 111 0\r\n"));
   EXPECT_FALSE(negotiator.apply_answer(describe_media("m=audio 4000 RTP/AVP 8")));
