@@ -1,17 +1,20 @@
 #include "directory/identity/identity_token.hpp"
 
-#include <jwt.h>
+#include <openssl/ecdsa.h>
 #include <openssl/err.h>
 #include <openssl/pem.h>
 #include <openssl/x509.h>
 
 #include <algorithm>
-#include <cstdlib>
+#include <climits>
 #include <map>
 #include <memory>
+#include <utility>
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
+#include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
@@ -29,6 +32,7 @@ using PublicKey = std::unique_ptr<EVP_PKEY, Deleter<EVP_PKEY_free>>;
 constexpr int rsa_bit_count_min = 2048;
 /// Beyond the year 30,000, so that every sum of times fits its type.
 constexpr double unix_time_max = 1e12;
+constexpr const char* logout_event = "http://schemas.openid.net/event/backchannel-logout";
 
 PublicKey read_public_key(std::string_view pem) {
   const auto open_text = [&] {
@@ -57,43 +61,95 @@ std::vector<std::string_view> list_algorithms(const PublicKey& key) {
   return {};
 }
 
-std::string format_pem(const std::string& der) {
-  constexpr std::size_t line_size = 64;
-  const std::string text = absl::Base64Escape(der);
-  std::string pem = "-----BEGIN PUBLIC KEY-----\n";
-  for (std::size_t offset = 0; offset < text.size(); offset += line_size) {
-    pem += text.substr(offset, line_size) + "\n";
-  }
-  return pem + "-----END PUBLIC KEY-----\n";
-}
-
-/// Returns the claims if `key` has signed the token with its algorithm.
-std::optional<Json> verify_signature(const std::string& token, const proto::IdentityKey& key) {
-  const std::string pem = format_pem(key.public_key());
-  jwt_t* decoded = nullptr;
-  // libjwt checks nothing without a key, and `pem` is never empty.
-  const int error =
-      jwt_decode(&decoded, token.c_str(), as_byte_view(pem).data(), static_cast<int>(pem.size()));
-  const std::unique_ptr<jwt_t, Deleter<jwt_free>> owner(decoded);
-  // A failure leaves entries in this thread's queue.
-  ERR_clear_error();
-  // libjwt takes the algorithm from the token, and with HS256 the public key for the secret.
-  if (error != 0 || jwt_get_alg(decoded) != jwt_str_alg(key.algorithm().c_str())) {
-    return std::nullopt;
-  }
-  using Text = std::unique_ptr<char, Deleter<std::free>>;
-  const Text claims(jwt_get_grants_json(decoded, nullptr));
-  // No extension is understood.
-  const Text critical_headers(jwt_get_headers_json(decoded, "crit"));
-  if (!claims || critical_headers) {
-    return std::nullopt;
-  }
-  Json parsed = Json::parse(claims.get(), nullptr, /*allow_exceptions=*/false);
-  return parsed.is_object() ? std::optional(std::move(parsed)) : std::nullopt;
-}
-
 tl::unexpected<Error> make_token_error(std::string message) {
   return make_error(ErrorCode::invalid_token, std::move(message));
+}
+
+/// A token has ECDSA's two numbers side by side (RFC 7518, section 3.4). Returns their DER form,
+/// or nothing if `numbers` has the wrong size.
+Bytes encode_ecdsa_signature(ByteView numbers, int key_bit_count) {
+  const int size = (key_bit_count + CHAR_BIT - 1) / CHAR_BIT;
+  const std::unique_ptr<ECDSA_SIG, Deleter<ECDSA_SIG_free>> signature(ECDSA_SIG_new());
+  if (!signature || std::cmp_not_equal(numbers.size(), 2 * size) ||
+      ECDSA_SIG_set0(signature.get(), BN_bin2bn(numbers.data(), size, nullptr),
+                     BN_bin2bn(numbers.data() + size, size, nullptr)) != 1) {
+    return {};
+  }
+  Bytes der(std::max(i2d_ECDSA_SIG(signature.get(), nullptr), 0));
+  unsigned char* output = der.data();
+  i2d_ECDSA_SIG(signature.get(), &output);
+  return der;
+}
+
+/// The key alone selects the algorithm.
+bool is_signed_by(std::string_view text, ByteView signature, const proto::IdentityKey& key) {
+  const unsigned char* input = as_byte_view(key.public_key()).data();
+  const PublicKey public_key(d2i_PUBKEY(nullptr, &input, std::ssize(key.public_key())));
+  if (!public_key || std::ranges::count(list_algorithms(public_key), key.algorithm()) == 0) {
+    return false;
+  }
+  const Bytes encoded = EVP_PKEY_id(public_key.get()) == EVP_PKEY_EC
+                            ? encode_ecdsa_signature(signature, EVP_PKEY_bits(public_key.get()))
+                            : to_bytes(signature);
+  const EVP_MD* const digest = EVP_get_digestbyname(("SHA" + key.algorithm().substr(2)).c_str());
+  const std::unique_ptr<EVP_MD_CTX, Deleter<EVP_MD_CTX_free>> context(EVP_MD_CTX_new());
+  return context && digest != nullptr && !encoded.empty() &&
+         EVP_DigestVerifyInit(context.get(), nullptr, digest, nullptr, public_key.get()) == 1 &&
+         EVP_DigestVerify(context.get(), encoded.data(), encoded.size(), as_byte_view(text).data(),
+                          text.size()) == 1;
+}
+
+/// JSON's grammar allows them, as in a name that was cut within an emoji, but the parser does not.
+void replace_lone_surrogates(std::string& text) {
+  constexpr std::size_t escape_size = 6;
+  const auto is_surrogate = [&](std::size_t offset, std::string_view second_digits) {
+    return offset + escape_size <= text.size() && text.compare(offset, 2, "\\u") == 0 &&
+           absl::ascii_tolower(text[offset + 2]) == 'd' &&
+           second_digits.find(absl::ascii_tolower(text[offset + 3])) != std::string_view::npos;
+  };
+  for (auto offset = text.find('\\'); offset != std::string::npos;
+       offset = text.find('\\', offset + 2)) {
+    if (is_surrogate(offset, "89ab") && is_surrogate(offset + escape_size, "cdef")) {
+      offset += escape_size;
+    } else if (is_surrogate(offset, "89abcdef")) {
+      text.replace(offset, escape_size, "\\ufffd");
+    }
+  }
+}
+
+/// The result is no object if `part` is malformed.
+Json decode_part(const std::string& part) {
+  std::string text;
+  if (!absl::WebSafeBase64Unescape(part, &text)) {
+    return {};
+  }
+  replace_lone_surrogates(text);
+  return Json::parse(text, nullptr, /*allow_exceptions=*/false);
+}
+
+// No extension is understood, and another typ marks a token for another purpose (RFC 8725, 3.11).
+bool is_supported_header(const Json& header, const proto::IdentityKey& key) {
+  if (!header.is_object() || header.value("alg", Json()) != key.algorithm() ||
+      header.contains("crit")) {
+    return false;
+  }
+  const Json type = header.value("typ", Json("JWT"));
+  return type.is_string() && absl::EqualsIgnoreCase(type.get<std::string>(), "JWT");
+}
+
+/// Returns the claims if `key` has signed the token with its algorithm. Nothing is parsed before.
+std::optional<Json> verify_signature(const std::string& token, const proto::IdentityKey& key) {
+  const std::vector<std::string> parts = absl::StrSplit(token, '.');
+  std::string signature;
+  const bool is_signed = parts.size() == 3 && absl::WebSafeBase64Unescape(parts[2], &signature) &&
+                         is_signed_by(parts[0] + "." + parts[1], as_byte_view(signature), key);
+  // A failure leaves entries in this thread's queue.
+  ERR_clear_error();
+  if (!is_signed || !is_supported_header(decode_part(parts[0]), key)) {
+    return std::nullopt;
+  }
+  Json claims = decode_part(parts[1]);
+  return claims.is_object() ? std::optional(std::move(claims)) : std::nullopt;
 }
 
 /// Returns `fallback` for an absent claim, and nothing for one that is no time.
@@ -120,6 +176,10 @@ Result<IdentityClaims> check_claims(const Json& claims, const proto::IdentityKey
       !(audiences.is_array() &&
         std::count(audiences.begin(), audiences.end(), key.audience()) > 0)) {
     return make_token_error("the token's aud is not this network's audience");
+  }
+  // Such a token has every other claim, and some services give it the typ JWT.
+  if (get_claim("events").contains(logout_event)) {
+    return make_token_error("the token is an OpenID logout token");
   }
   const auto expiry_time = read_time(claims, "exp", std::nullopt);
   const auto issue_time =

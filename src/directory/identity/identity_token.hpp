@@ -1,4 +1,4 @@
-// JSON Web Tokens of the operator's identity service. libjwt checks the signature.
+// JSON Web Tokens of the operator's identity service. OpenSSL checks the signature.
 #pragma once
 
 #include "directory/core/host_services.hpp"
@@ -7,7 +7,6 @@ namespace cedarline::directory {
 
 /// The used tokens of an account are remembered by their expiry, so that must be near.
 inline constexpr std::chrono::seconds identity_token_lifetime_max = std::chrono::hours(24);
-/// How far the identity service's clock may be ahead of a replica's.
 
 /// Returns a key with the `public_key` of `pem`, which is a public key or a certificate. An empty
 /// `algorithm` selects the usual one of that key. Fails if the two do not fit each other.

@@ -61,7 +61,10 @@ class IdentityService {
 
   std::string sign_token(const nlohmann::json& header, const nlohmann::json& claims,
                          const EVP_MD* digest) const {
-    const std::string text = encode_unsigned(header, claims);
+    return sign_text(encode_unsigned(header, claims), digest);
+  }
+
+  std::string sign_text(const std::string& text, const EVP_MD* digest) const {
     const std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> context(EVP_MD_CTX_new(),
                                                                           EVP_MD_CTX_free);
     EVP_DigestSignInit(context.get(), nullptr, digest, nullptr, key_.get());

@@ -43,8 +43,7 @@ TEST_P(IdentityTokenTest, AcceptsWhatIdentityServicesIssue) {
   }
 }
 
-// journal/bugs/token-with-64-bit-claim-is-refused.md
-TEST(IdentityClaimTest, ExpectedFailureUnusedClaimMayHave64Bits) {
+TEST(IdentityClaimTest, UnusedClaimMayHave64Bits) {
   IdentityService service;
   directory::IdentityKeys keys;
   *keys.Add() = service.describe_key();
@@ -55,6 +54,33 @@ TEST(IdentityClaimTest, ExpectedFailureUnusedClaimMayHave64Bits) {
   };
   CEDARLINE_CHECK(is_accepted(INT64_MAX));
   EXPECT_TRUE(is_accepted(UINT64_MAX));
+}
+
+TEST_P(IdentityTokenTest, IgnoresEveryValueOfAnUnusedClaim) {
+  const std::string header = absl::WebSafeBase64Escape(Json{{"alg", keys[0].algorithm()}}.dump());
+  for (const std::string value :
+       {"123456789012345678901234567890", R"("a\u0000")", R"("Ann \ud83d")", R"("\uDE00\ud83d\n")",
+        R"("\ud83d\ud83d\ude00")", R"("\\ud83d\ude00")"}) {
+    const std::string text = R"({"name":)" + value + "," + claims.dump().substr(1);
+    EXPECT_EQ(verify_token(
+                  service.sign_text(header + "." + absl::WebSafeBase64Escape(text), EVP_sha256())),
+              "ann")
+        << value;
+  }
+}
+
+TEST_P(IdentityTokenTest, RefusesATokenForAnotherPurpose) {
+  const auto verify_type = [&](const Json& type) {
+    return verify_token(
+        service.sign_token({{"alg", keys[0].algorithm()}, {"typ", type}}, claims, EVP_sha256()));
+  };
+  EXPECT_EQ(verify_type("jwt"), "ann");
+  for (const Json& type : {Json("logout+jwt"), Json("secevent+jwt"), Json("at+jwt"), Json(1)}) {
+    EXPECT_THAT(verify_type(type), HasSubstr("typ other than JWT")) << type;
+  }
+  const Json events{{"http://schemas.openid.net/event/backchannel-logout", Json::object()}};
+  EXPECT_THAT(verify_changed_claims({{"events", events}}), HasSubstr("logout token"));
+  EXPECT_EQ(verify_changed_claims({{"events", {"concert"}}}), "ann");
 }
 
 TEST_P(IdentityTokenTest, RefusesWrongClaims) {

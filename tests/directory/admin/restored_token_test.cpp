@@ -48,6 +48,15 @@ TEST_F(RestoredTokenTest, IdentityTokenThatALostEntryHasUsedIsRefused) {
   }
 }
 
+// journal/bugs/token-without-iat-after-restore.md
+TEST_F(RestoredTokenTest, ExpectedFailureNewTokenWithoutIssueTimeIsAccepted) {
+  cluster.restore_backup(cluster.create_backup());
+  network.run_for(directory::identity_clock_skew_max + 5s);
+  nlohmann::json claims = service.make_claims("ann", cluster.get_unix_time());
+  claims.erase("iat");
+  EXPECT_EQ(run_command(make_token_sign_in("ann", service.sign_token(claims))), std::nullopt);
+}
+
 TEST_F(RestoredTokenTest, StartFromAClockThatWasFarAheadRefusesNoToken) {
   for (DirectoryCluster::Replica& replica : cluster.replicas) {
     directory::record_history_start(replica.store, cluster.get_unix_time() + 86'400);
