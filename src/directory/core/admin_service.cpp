@@ -86,11 +86,11 @@ void add_records(const AuditLog& log, const proto::AuditQuery& query,
                  proto::AdminResponse& response) {
   const std::uint64_t count = std::min(query.count(), audit_records_per_query_max);
   const std::uint64_t end = log.get_record_count() + 1;
-  const std::uint64_t first =
-      std::max(log.get_first_number(),
-               query.first_number() != 0 ? query.first_number() : end - std::min(end, count));
-  for (std::uint64_t number = first; number < end && number - first < count; ++number) {
-    *response.add_records() = log.read_record(number);
+  const std::uint64_t first = query.first_number() != 0
+                                  ? log.find_index(query.first_number())
+                                  : std::max(log.get_first_index(), end - std::min(end, count));
+  for (std::uint64_t index = first; index < end && index - first < count; ++index) {
+    *response.add_records() = log.read_record(index);
   }
 }
 

@@ -167,6 +167,25 @@ TEST_F(AdminRequestTest, ReadsARangeOfTheAuditLog) {
   EXPECT_THAT(read_audit_log(UINT64_MAX, 2), testing::IsEmpty());
 }
 
+TEST_F(AdminRequestTest, RestoreReusesNoNumberOfTheAuditLog) {
+  export_account("ann");
+  const DirectoryCluster::Backup backup = cluster.create_backup();
+  for (const std::uint32_t history_number : {1000, 2000}) {
+    export_account("ann");
+    const std::uint64_t lost_number = read_audit_log().back().number();
+    cluster.restore_backup(backup, history_number);
+    network.run_for(5s);
+    EXPECT_THAT(read_audit_log(lost_number + 1), testing::IsEmpty());
+    export_account("ann");
+    export_account("ann");
+    const auto records = read_audit_log(lost_number + 1);
+    ASSERT_EQ(records.size(), 2U);
+    EXPECT_EQ(records[1].number(), records[0].number() + 1);
+    EXPECT_EQ(read_audit_log(records[1].number()).size(), 1U);
+    EXPECT_EQ(read_audit_log(1).size(), 3U);
+  }
+}
+
 TEST(AuditLog, KeepsItsLimitAndNeverTakesAnErasedRequestForNew) {
   constexpr std::uint64_t limit = directory::AuditLog::record_count_max;
   MemoryKeyValueStore store;
@@ -178,7 +197,7 @@ TEST(AuditLog, KeepsItsLimitAndNeverTakesAnErasedRequestForNew) {
     log.append_record(record);
   }
   const directory::AuditLog reopened(store);
-  EXPECT_EQ(reopened.get_first_number(), 3U);
+  EXPECT_EQ(reopened.get_first_index(), 3U);
   EXPECT_EQ(store.values.size(), 2 * limit + 1);
   for (std::uint64_t id = 1; id <= 4; ++id) {
     EXPECT_FALSE(reopened.is_new_request(id, id - 1)) << id;
