@@ -218,6 +218,22 @@ def test_another_key_is_refused_until_the_replicas_list_it(
     assert admin.run_command("read-audit-log", "--count", 1)["records"][0]["key"] == "kim"
 
 
+def test_whole_output_of_create_admin_key_may_be_pasted(tmp_path: Path) -> None:
+    options = ("--replicas", 1, "--supernodes", 1, "--base-port", get_base_port() + 30)
+    Network(tmp_path, *options, uses_claimed_ports=False).close()
+    directory = tmp_path / "network"
+    config_file = directory / "replica-0/replica.toml"
+    first, second, last = (
+        run_successfully("create-admin-key", "--out", tmp_path / name, "--name", name)
+        for name in ("first", "second", "last"))
+    text = config_file.read_text().replace("\n[admin_keys]\n", f"\n[admin_keys]\n{first}")
+    config_file.write_text(text.replace("\n[policy]", f"{second}\n[policy]") + last + last)
+    with Network(tmp_path, *options, uses_claimed_ports=False):
+        for key_file in (directory / "admin-key.toml", tmp_path / "first", tmp_path / "second",
+                         tmp_path / "last"):
+            assert Admin(directory, key_file).run_command("get-settings")
+
+
 def test_command_follows_a_key_rotation_that_its_network_file_lacks(
         network: Network, admin: Admin) -> None:
     directory = network.network_file.parent

@@ -18,10 +18,17 @@ namespace fs = std::filesystem;
 
 constexpr std::int64_t admin_key_format_version = 1;
 
+/// Returns "" if the file cannot be read.
+std::string read_config_text(const fs::path& config_file) try {
+  return runtime::read_file(config_file, config::file_size_max).value_or("");
+} catch (const std::exception&) {
+  return {};
+}
+
 /// Returns the lines of that table in lower case and without comments, whatever the syntax of the
-/// others, or "" if the file cannot be read.
-std::string read_admin_key_lines(const fs::path& config_file) try {
-  std::istringstream text(runtime::read_file(config_file).value_or(""));
+/// others.
+std::string read_admin_key_lines(const fs::path& config_file) {
+  std::istringstream text(read_config_text(config_file));
   std::string table;
   bool is_in_table = false;
   for (std::string line; std::getline(text, line);) {
@@ -35,8 +42,32 @@ std::string read_admin_key_lines(const fs::path& config_file) try {
     }
   }
   return table;
-} catch (const std::exception&) {
-  return {};
+}
+
+/// The name that load_replica_document gives each [admin_keys] of a file.
+std::string format_table_name(std::size_t index) {
+  return index == 0 ? "admin_keys" : fmt::format("admin_keys_{}", index + 1);
+}
+
+void append_admin_keys(const config::Table& table, std::vector<AdminKey>& keys) {
+  for (const std::string& name : table.list_keys()) {
+    const config::Value value = table.get_value(name);
+    const Result<std::string> normalized = crypto::normalize_user_name(name);
+    if (!normalized) {
+      value.throw_error("the name of a key has 1 to 32 of a-z, 0-9, '.', '_' and '-'");
+    }
+    if (const auto known = std::ranges::find(keys, *normalized, &AdminKey::name);
+        known != keys.end()) {
+      if (known->public_key != value.to_key()) {
+        value.throw_error("another key has this name");
+      }
+      continue;
+    }
+    if (keys.size() == admin_key_count_max) {
+      value.throw_error(fmt::format("the limit is {} keys", admin_key_count_max));
+    }
+    keys.push_back({*normalized, value.to_key()});
+  }
 }
 
 }  // namespace
@@ -58,18 +89,28 @@ void write_admin_key_file(const fs::path& path, const crypto::SigningKeyPair& ke
                   admin_key_format_version, config::format_hex(keys.seed)));
 }
 
-std::vector<AdminKey> read_admin_keys(const config::Table& table) {
+config::Document load_replica_document(const fs::path& config_file) try {
+  return config::Document::load_file(config_file);
+} catch (const InputError&) {
+  std::string text;
+  std::size_t header_count = 0;
+  std::istringstream lines(read_config_text(config_file));
+  for (std::string line; std::getline(lines, line);) {
+    if (absl::StripAsciiWhitespace(line.substr(0, line.find('#'))) == "[admin_keys]") {
+      line = fmt::format("[{}]", format_table_name(header_count++));
+    }
+    text += line + '\n';
+  }
+  if (header_count < 2) {
+    throw;
+  }
+  return config::Document::parse_text(text, config_file);
+}
+
+std::vector<AdminKey> read_admin_keys(const config::Table& root) {
   std::vector<AdminKey> keys;
-  for (const std::string& name : table.list_keys()) {
-    const config::Value value = table.get_value(name);
-    const Result<std::string> normalized = crypto::normalize_user_name(name);
-    if (!normalized) {
-      value.throw_error("the name of a key has 1 to 32 of a-z, 0-9, '.', '_' and '-'");
-    }
-    if (keys.size() == admin_key_count_max) {
-      value.throw_error(fmt::format("the limit is {} keys", admin_key_count_max));
-    }
-    keys.push_back({*normalized, value.to_key()});
+  for (std::size_t index = 0; index == 0 || root.find_value(format_table_name(index)); ++index) {
+    append_admin_keys(root.get_table(format_table_name(index)), keys);
   }
   return keys;
 }
@@ -92,7 +133,7 @@ std::string format_admin_keys(const std::vector<AdminKey>& keys) {
 
 void add_first_admin_key(const fs::path& key_file, const std::vector<fs::path>& config_files) {
   for (const fs::path& path : config_files) {
-    if (config::Document::load_file(path).get_root().find_value("admin_keys")) {
+    if (load_replica_document(path).get_root().find_value("admin_keys")) {
       continue;
     }
     if (!fs::exists(key_file)) {

@@ -15,7 +15,11 @@ inline constexpr std::size_t admin_key_count_max = 64;
 
 /// Both throw InputError.
 crypto::SigningKeyPair load_admin_key_file(const std::filesystem::path& path);
-std::vector<AdminKey> read_admin_keys(const config::Table& table);
+std::vector<AdminKey> read_admin_keys(const config::Table& root);
+
+/// Loads a replica.toml. Unlike TOML, it may repeat the header [admin_keys], which each output of
+/// `create-admin-key` has.
+config::Document load_replica_document(const std::filesystem::path& config_file);
 /// For a replica.toml that does not load: erases each of `keys` that its text does not list, and
 /// all if it cannot be read. Returns their number.
 std::size_t erase_unlisted_admin_keys(const std::filesystem::path& config_file,

@@ -96,7 +96,7 @@ std::string quote_path(const fs::path& path, const fs::path& config_file) {
 }  // namespace
 
 ReplicaConfig load_replica_config(const fs::path& path) {
-  const auto document = config::Document::load_file(path);
+  const auto document = load_replica_document(path);
   const config::Table root = document.get_root();
   root.get_value("version").to_integer(config_format_version, config_format_version);
   ReplicaConfig config;
@@ -126,7 +126,7 @@ ReplicaConfig load_replica_config(const fs::path& path) {
   config.client_listen_address = listen.get_value("clients").to_address();
   config.peer_listen_address = check_peer_ports(listen.get_value("peers")).to_address();
   config.health_listen_address = listen.get_value("health").to_address();
-  config.admin_keys = read_admin_keys(root.get_table("admin_keys"));
+  config.admin_keys = read_admin_keys(root);
   config.policy = config::read_replica_policy(root.get_table("policy"));
   document.reject_unknown_keys();
   return config;
@@ -158,7 +158,6 @@ void write_replica_config(const fs::path& path, const ReplicaConfig& config) {
           arg("clients", to_string(config.client_listen_address)),
           arg("peers", to_string(config.peer_listen_address)),
           arg("health", to_string(config.health_listen_address)),
-          // Without a table, the output of `create-admin-key` can be appended.
           arg("admin_keys", config.admin_keys.empty() ? "" : format_admin_keys(config.admin_keys)),
           arg("policy", config::format_replica_policy(config.policy))),
       {.mode = 0644});
@@ -166,7 +165,7 @@ void write_replica_config(const fs::path& path, const ReplicaConfig& config) {
 
 void rewrite_peer_addresses(const fs::path& path, std::size_t kept_count,
                             const std::vector<std::string>& added) {
-  const auto document = config::Document::load_file(path);
+  const auto document = load_replica_document(path);
   const std::vector<config::Value> values =
       document.get_root().get_value("peer_addresses").to_array(kept_count, replica_count_max);
   std::vector<std::string> addresses;
