@@ -71,9 +71,11 @@ void stop_nodes(std::deque<RunningNode>& nodes, Duration timeout) {
 RunningNode::RunningNode(const NodeLayout& node_layout)
     : layout(node_layout),
       log_offset(exists(layout.log_file) ? file_size(layout.log_file) : 0),
-      process(
-          {.command = layout.command, .log_file = layout.log_file, .has_own_process_group = true}) {
-}
+      // A supernode cannot use a proxy.
+      process({.command = layout.command,
+               .environment = {"CEDARLINE_PROXY="},
+               .log_file = layout.log_file,
+               .has_own_process_group = true}) {}
 
 LocalNetwork::LocalNetwork(Layout layout, const runtime::TerminationSignal& signal)
     : layout_(std::move(layout)), signal_(signal) {}

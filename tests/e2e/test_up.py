@@ -84,3 +84,10 @@ def test_port_in_use_is_reported_before_a_network_is_created(tmp_path: Path) -> 
         result = run_cedarline("up", "--dir", tmp_path, "--base-port", port)
     assert result.returncode == 2 and str(port) in result.stderr
     assert not (tmp_path / "network.toml").exists()
+
+
+def test_up_ignores_the_proxy_of_the_environment(tmp_path: Path,
+                                                 monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("CEDARLINE_PROXY", "http://127.0.0.1:1")
+    with Network(tmp_path, "--replicas", 1, "--supernodes", 1) as network:
+        assert is_running(network.supernodes[0]["pid"])
