@@ -28,13 +28,13 @@ void AddressSelector::start_round(TimePoint now, const overlay::NetworkConfig& n
   }
   round_time_ = now;
   candidates_.clear();
-  answering_ips_.clear();
+  best_answers_.clear();
   for (std::size_t index = 0; index < network.replica_hosts.size(); ++index) {
     const std::string& host = network.replica_hosts[index];
     const std::vector<std::uint32_t> ips = resolver_.get_ips(host);
     for (const std::uint32_t ip : std::span(ips).first(ips.size() > 1 ? ips.size() : 0)) {
       const Address address{ip, network.replicas[index].port};
-      candidates_.push_back({host, address, index});
+      candidates_.push_back({host, address});
       transport_.send({address}, directory::encode_status_request(nonce_));
     }
   }
@@ -43,7 +43,7 @@ void AddressSelector::start_round(TimePoint now, const overlay::NetworkConfig& n
 
 void AddressSelector::send_tcp_requests() {
   for (const Candidate& candidate : candidates_) {
-    if (!answering_ips_.contains(candidate.host)) {
+    if (!best_answers_.contains(candidate.host)) {
       transport_.send({candidate.address, Protocol::tcp}, directory::encode_status_request(nonce_));
     }
   }
@@ -56,12 +56,14 @@ bool AddressSelector::handle_datagram(TimePoint now, const Endpoint& source, Byt
     return false;
   }
   for (const Candidate& candidate : candidates_) {
-    if (candidate.address != source.address || candidate.replica_index != status->replica_index) {
+    if (candidate.address != source.address) {
       continue;
     }
-    if (candidate.address.ip == resolver_.get_ip(candidate.host)) {
-      answering_ips_[candidate.host] = candidate.address.ip;
-    } else if (answering_ips_.try_emplace(candidate.host, candidate.address.ip).second) {
+    const bool is_in_use = candidate.address.ip == resolver_.get_ip(candidate.host);
+    const Answer answer{candidate.address.ip, {status->is_serving, is_in_use}};
+    const auto [best, is_first] = best_answers_.try_emplace(candidate.host, answer);
+    if (is_first || answer.rank > best->second.rank) {
+      best->second = answer;
       decision_timer_.set_deadline(std::min(decision_timer_.get_deadline(), now + decision_delay));
     }
   }
@@ -70,8 +72,8 @@ bool AddressSelector::handle_datagram(TimePoint now, const Endpoint& source, Byt
 
 void AddressSelector::apply_answers() {
   bool has_changed = false;
-  for (const auto& [host, ip] : answering_ips_) {
-    has_changed |= resolver_.prefer_ip(host, ip);
+  for (const auto& [host, answer] : best_answers_) {
+    has_changed |= resolver_.prefer_ip(host, answer.ip);
   }
   if (has_changed) {
     on_change_();

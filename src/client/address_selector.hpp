@@ -10,7 +10,8 @@
 namespace cedarline::client {
 
 /// Selects an address that answers for each replica whose host name has several. A round asks all
-/// of them for their status at once, as in RFC 8305. The address in use stays if it answers too.
+/// of them for their status at once, as in RFC 8305. The addresses may be of different replicas, so
+/// one that serves is preferred. The address in use stays unless another's answer is better.
 class AddressSelector {
  public:
   /// `on_change` is called when the resolver's first address of a host has been replaced.
@@ -26,7 +27,12 @@ class AddressSelector {
   struct Candidate {
     std::string host;
     Address address;
-    std::size_t replica_index = 0;
+  };
+
+  struct Answer {
+    std::uint32_t ip = 0;
+    /// Whether the replica serves, and whether `ip` is in use.
+    std::pair<bool, bool> rank;
   };
 
   /// For the hosts that have not answered over UDP.
@@ -41,8 +47,8 @@ class AddressSelector {
   std::uint64_t nonce_;
   TimePoint round_time_ = TimePoint::min();
   std::vector<Candidate> candidates_;
-  /// By host: the IP in use if that has answered in this round, and otherwise the first that has.
-  std::map<std::string, std::uint32_t> answering_ips_;
+  /// By host: the first answer of this round with the highest rank.
+  std::map<std::string, Answer> best_answers_;
 };
 
 }  // namespace cedarline::client

@@ -63,6 +63,14 @@ Result<std::uint32_t> look_up_ip(const std::string& host) {
   return look_up_host(host, AF_INET).map([](const auto& addresses) { return to_ip(addresses[0]); });
 }
 
+std::vector<std::uint32_t> look_up_ips(const std::string& host) {
+  std::vector<std::uint32_t> ips;
+  std::ranges::transform(look_up_host(host, AF_INET).value_or(std::vector<Bytes>()),
+                         std::back_inserter(ips), to_ip);
+  ips.resize(std::min(ips.size(), addresses_max));
+  return ips;
+}
+
 /// getaddrinfo cannot be cancelled, so the threads of open lookups outlive the resolver.
 struct HostResolver::SharedState {
   std::mutex mutex;

@@ -15,6 +15,8 @@ Result<std::vector<Bytes>> look_up_host(const std::string& host, int family);
 
 /// The same for the first IPv4 address, in host byte order.
 Result<std::uint32_t> look_up_ip(const std::string& host);
+/// The same for up to 16 IPv4 addresses. Returns none after a failure.
+std::vector<std::uint32_t> look_up_ips(const std::string& host);
 
 /// Keeps host names resolved, without blocking its loop. A failure leaves the last result in force.
 class HostResolver {

@@ -1,6 +1,8 @@
 #include "status/status_query.hpp"
 
 #include <bit>
+#include <map>
+#include <set>
 
 #include "base/address_scope.hpp"
 #include "crypto/secure_random.hpp"
@@ -106,16 +108,63 @@ class StatusQuery {
         report.local_error = "this machine has no route to it, by IPv4 or by NAT64";
       }
     }
-    return reports_;
+    return add_further_replicas();
   }
 
  private:
+  /// Returns how many replicas the answers state beyond those that have answered.
+  std::size_t count_missing_replicas() const {
+    std::set<std::uint32_t> indexes;
+    std::size_t replica_count = 0;
+    for (const auto& [address, status] : statuses_) {
+      indexes.insert(status.replica_index);
+      replica_count = std::max<std::size_t>(replica_count, status.replica_count);
+    }
+    return replica_count - std::min(replica_count, indexes.size());
+  }
+
+  bool is_complete(const ReplicaReport& report) const {
+    return report.status &&
+           (count_missing_replicas() == 0 ||
+            std::ranges::all_of(list_addresses(report), [&](const Address& address) {
+              return statuses_.contains(address);
+            }));
+  }
+
+  /// One name may have an address for each replica. Its silent addresses stand for the replicas
+  /// that no other report accounts for.
+  std::vector<ReplicaReport> add_further_replicas() const {
+    std::vector<ReplicaReport> reports = reports_;
+    auto missing_count = static_cast<std::ptrdiff_t>(count_missing_replicas()) -
+                         std::ranges::count(reports, false, [](const ReplicaReport& report) {
+                           return report.status.has_value();
+                         });
+    for (const ReplicaReport& entry : reports_) {
+      for (const Address& address : list_addresses(entry)) {
+        const auto answer = statuses_.find(address);
+        const bool has_answer = answer != statuses_.end();
+        if (std::ranges::none_of(reports,
+                                 [&](const ReplicaReport& report) {
+                                   return report.address == address ||
+                                          (has_answer && report.status &&
+                                           report.status->replica_index ==
+                                               answer->second.replica_index);
+                                 }) &&
+            (has_answer || missing_count-- > 0)) {
+          reports.push_back(
+              {address, has_answer ? std::optional(answer->second) : std::nullopt, entry.host});
+        }
+      }
+    }
+    return reports;
+  }
+
   void send_requests(Protocol protocol) {
     for (ReplicaReport& report : reports_) {
-      if (report.status) {
+      if (is_complete(report)) {
         continue;
       }
-      if (!report.host.empty()) {
+      if (!report.host.empty() && !report.status) {
         report.address.ip = resolver_.get_ip(report.host);
       }
       if (report.address.ip == 0) {
@@ -145,14 +194,17 @@ class StatusQuery {
     const auto report = std::ranges::find_if(reports_, [&](const ReplicaReport& entry) {
       return std::ranges::count(list_addresses(entry), datagram.source.address) > 0;
     });
-    if (report != reports_.end() && !report->status &&
+    const auto status = directory::parse_status_reply(datagram.bytes, nonce_);
+    if (report != reports_.end() && status &&
         (!root_secret_ || directory::has_valid_status_tag(crypto::get_sodium_suite(), *root_secret_,
                                                           datagram.bytes))) {
-      report->address = datagram.source.address;
-      report->status = directory::parse_status_reply(datagram.bytes, nonce_);
+      statuses_.emplace(datagram.source.address, *status);
+      if (!report->status) {
+        report->address = datagram.source.address;
+        report->status = status;
+      }
     }
-    if (std::ranges::all_of(reports_,
-                            [](const ReplicaReport& entry) { return entry.status.has_value(); })) {
+    if (std::ranges::all_of(reports_, std::bind_front(&StatusQuery::is_complete, this))) {
       loop_.stop();
     }
   }
@@ -171,7 +223,9 @@ class StatusQuery {
 
   const std::optional<crypto::Key> root_secret_;
   const std::uint64_t nonce_ = crypto::SecureRandom()();
+  /// One for each entry of the network's `replicas`.
   std::vector<ReplicaReport> reports_;
+  std::map<Address, directory::ReplicaStatus> statuses_;
   runtime::EventLoop loop_;
   runtime::SocketTransport transport_{loop_, {.accepts_tcp = false}};
   runtime::HostResolver resolver_{loop_, AF_INET, [this] { send_requests(Protocol::udp); }};

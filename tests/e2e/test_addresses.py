@@ -2,17 +2,22 @@
 
 import json
 import signal
+import subprocess
 import sys
 from pathlib import Path
 
 import pytest
 
-from driver import START_TIMEOUT, connect_call, run_cedarline, wait_until
+from driver import (CEDARLINE, START_TIMEOUT, Peer, connect_call, run_cedarline, run_successfully,
+                    wait_until)
 from namespaces import run_in_namespaces
-from nat_network import SERVER_ADDRESS, NatNetwork, configure_root_namespace, run_command
+from nat_network import (SERVER_ADDRESS, NatNetwork, add_namespace, configure_root_namespace,
+                         run_command)
 from test_host_networks import DnsServer, drop_packets, isolate_resolver
 
 SUPERNODE_PORT = 8000
+# It covers an election, and two commands that time out.
+FAILOVER_TIMEOUT = 15
 # An address of the servers' host to which the clients' packets are dropped.
 BACKEND_ADDRESS = "198.18.250.1"
 # They have a route, and answer nothing.
@@ -78,6 +83,48 @@ def check_replica_name_with_dead_addresses(network: NatNetwork) -> None:
     network.start_client("public")
 
 
+def check_one_name_for_all_replicas(network: NatNetwork) -> None:
+    ips = [f"198.18.{index}.2" for index in (101, 102, 103)]
+    DnsServer(network, {"directory.test" + " " * index: ip for index, ip in enumerate(ips)})
+    network.create_files(*(f"{ip}:7000" for ip in ips))
+    for index, ip in enumerate(ips):
+        add_namespace(f"replica{index}", None, f"replica{index}", ip.removesuffix(".2"))
+    config_files = [network.network_file.parent / f"replica-{index}/replica.toml"
+                    for index in range(len(ips))]
+
+    def start_replica(index: int) -> subprocess.Popen[bytes]:
+        return network.start_process(f"replica{index}", CEDARLINE, "directory", "--config",
+                                     config_files[index])
+
+    replicas = [start_replica(index) for index in range(len(ips))]
+    network.wait_for_status("3 of 3 serving")
+    run_successfully("sign-network", "--config", config_files[0],
+                     "--replica", "directory.test:7000")
+    network.network_file = config_files[0].with_name("network.toml")
+    for config_file, replica in zip(config_files, replicas):
+        config_file.with_name("network.toml").write_text(network.network_file.read_text())
+        replica.send_signal(signal.SIGHUP)
+    run_successfully("confirm-network", "--config", config_files[0])
+    network.wait_for_status("3 of 3 serving")
+    network.start_supernodes()
+    # The server rotates its records, so these get each order.
+    peers = [network.start_client("public") for _ in ips]
+    replicas[0].terminate()
+    replicas[0].wait()
+    network.wait_for_status("2 of 3 serving")
+
+    def is_call_placed(caller: Peer, callee: Peer) -> bool:
+        reply = caller.try_command("call", user=callee.get_status()["user"])
+        caller.try_command("hang_up", call_id=reply["call_id"])
+        return bool(reply["ok"])
+
+    for caller, callee in zip(peers, [*peers[1:], peers[0]]):
+        wait_until(lambda: caller.try_command("get_profile")["ok"], FAILOVER_TIMEOUT)
+        wait_until(lambda: is_call_placed(caller, callee), FAILOVER_TIMEOUT)
+        run_successfully("admin", "--network", network.network_file, "--key",
+                         network.directory / "network/admin-key.toml", "get-settings")
+
+
 def check_replica_tests_the_last_eligible_peer(network: NatNetwork) -> None:
     network.start_directory()
     network.start_supernodes()
@@ -93,7 +140,8 @@ def check_replica_tests_the_last_eligible_peer(network: NatNetwork) -> None:
 
 CHECKS = {check.__name__.removeprefix("check_"): check for check in (
     check_unreachable_supernode_fails_status, check_advertised_supernode_carries_calls,
-    check_replica_name_with_dead_addresses, check_replica_tests_the_last_eligible_peer)}
+    check_replica_name_with_dead_addresses, check_one_name_for_all_replicas,
+    check_replica_tests_the_last_eligible_peer)}
 
 
 @pytest.mark.parametrize("check_name", CHECKS)

@@ -13,6 +13,7 @@
 #include "crypto/user_name.hpp"
 #include "directory/replica/admin_key.hpp"
 #include "directory/replica/signing_key.hpp"
+#include "runtime/host_resolver.hpp"
 #include "runtime/socket_transport.hpp"
 
 namespace cedarline::cli {
@@ -68,13 +69,20 @@ void print_output(std::string text) {
   exit_on_failure(error && error != std::errc::broken_pipe ? output_failure_status : 0);
 }
 
-// One replica without a DNS record must not stop the administration of the others.
+// One replica without a DNS record must not stop the administration of the others. Each address of
+// a name becomes an entry, because any of them may be the one that answers.
 overlay::NetworkConfig load_network(const fs::path& path) {
   overlay::NetworkConfig network = config::load_unresolved_network_file(path);
-  for (std::size_t index = 0; index < network.replicas.size(); ++index) {
-    if (const std::string_view host = network.get_replica_host(index); !host.empty()) {
-      Address& address = network.replicas[index];
-      address = config::resolve_address(fmt::format("{}:{}", host, address.port)).value_or(address);
+  const std::vector<std::string> hosts = std::exchange(network.replica_hosts, {});
+  for (std::size_t index = 0; index < hosts.size(); ++index) {
+    const auto ips =
+        hosts[index].empty() ? std::vector<std::uint32_t>() : runtime::look_up_ips(hosts[index]);
+    for (const std::uint32_t ip : ips) {
+      if (ip == ips.front()) {
+        network.replicas[index].ip = ip;
+      } else {
+        network.replicas.push_back({ip, network.replicas[index].port});
+      }
     }
   }
   return network;
