@@ -21,6 +21,10 @@ using Chunk = std::array<float, sample_rate / 100>;
 
 /// Version 0.3 is slow to find a longer delay, even if it is told.
 constexpr Duration processor_delay_max = 60ms;
+/// Both versions cover a true delay from one frame up to this, whatever they are told.
+constexpr Duration covered_delay_max = 120ms;
+
+static_assert(EchoDelayEstimator::lag_count == EchoCanceller::delay_max / audio_frame_interval + 1);
 
 std::shared_ptr<AudioProcessing> create_processor() {
 #ifdef CEDARLINE_HAS_WEBRTC_VERSION_0
@@ -44,14 +48,19 @@ std::shared_ptr<AudioProcessing> create_processor() {
 
 }  // namespace
 
-EchoCanceller::EchoCanceller(int rate, Duration delay)
-    : rate_(rate), processor_delay_(delay), processor_(create_processor()) {
-  for (; processor_delay_ > processor_delay_max; processor_delay_ -= audio_frame_interval) {
-    played_frames_.emplace_back(count_frame_samples(rate));
+EchoCanceller::EchoCanceller(int rate, Duration delay) : rate_(rate) { set_delay(delay); }
+
+void EchoCanceller::set_delay(Duration delay) {
+  processor_ = create_processor();
+  played_frames_.clear();
+  for (processor_delay_ = delay; processor_delay_ > processor_delay_max;
+       processor_delay_ -= audio_frame_interval) {
+    played_frames_.emplace_back(count_frame_samples(rate_));
   }
 }
 
 void EchoCanceller::add_played_frame(PcmView frame) {
+  estimator_.add_played_frame(frame);
   played_frames_.emplace_back(frame.begin(), frame.end());
   frame = played_frames_.front();
   const webrtc::StreamConfig format(rate_, 1);
@@ -66,6 +75,15 @@ void EchoCanceller::add_played_frame(PcmView frame) {
 }
 
 void EchoCanceller::remove_echo(MutablePcmView captured_frame) {
+  estimator_.add_captured_frame(captured_frame);
+  if (const std::optional<std::size_t> lag = estimator_.get_lag()) {
+    const Duration delay = static_cast<int>(*lag) * audio_frame_interval;
+    const Duration remaining_delay = delay - std::ssize(played_frames_) * audio_frame_interval;
+    if ((remaining_delay < audio_frame_interval && !played_frames_.empty()) ||
+        remaining_delay > covered_delay_max) {
+      set_delay(delay);
+    }
+  }
   const webrtc::StreamConfig format(rate_, 1);
   const auto sample_count = static_cast<int>(format.num_frames());
   Chunk chunk{};

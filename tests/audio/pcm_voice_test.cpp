@@ -7,6 +7,7 @@
 #include <gtest/gtest.h>
 
 #include "audio/codec.hpp"
+#include "audio/echo_delay_estimator.hpp"
 #include "base/result.hpp"
 
 namespace cedarline::audio {
@@ -109,6 +110,28 @@ TEST(PcmVoice, RemovesEchoWhoseDelayDiffersFromTheEstimate) {
   EXPECT_GT(measure_echo_reduction({}, 70ms), 25);
   EXPECT_GT(measure_echo_reduction({}, 150ms), 25);
   EXPECT_GT(measure_echo_reduction({.echo_delay = 300ms}, 300ms), 25);
+}
+
+TEST(PcmVoice, RemovesEchoWhoseDelayIsFarFromTheEstimate) {
+  for (const Duration delay : {30ms, 40ms, 50ms, 250ms, 480ms}) {
+    EXPECT_GT(measure_echo_reduction({.rate = 16'000}, delay), 25) << delay / 1ms;
+  }
+  EXPECT_GT(measure_echo_reduction({.rate = 16'000, .echo_delay = 400ms}, 100ms), 25);
+}
+
+TEST(EchoDelayEstimator, FindsNoEchoInUnrelatedSpeech) {
+  constexpr int rate = 8000;
+  const std::size_t frame_size = count_frame_samples(rate);
+  for (unsigned seed = 0; seed < 20; seed += 2) {
+    const Samples played = synthesize_speech(rate, 20, seed);
+    const Samples captured = synthesize_speech(rate, 20, seed + 1);
+    EchoDelayEstimator estimator;
+    for (std::size_t offset = 0; offset < played.size(); offset += frame_size) {
+      estimator.add_played_frame(PcmView(played).subspan(offset, frame_size));
+      estimator.add_captured_frame(PcmView(captured).subspan(offset, frame_size));
+      ASSERT_EQ(estimator.get_lag(), std::nullopt) << seed << " " << offset / frame_size;
+    }
+  }
 }
 
 TEST(PcmVoice, KeepsEchoIfCancellationIsOff) {

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "audio/pcm.hpp"
+
+namespace cedarline::audio {
+
+/// Finds the delay of an echo, to one frame, by correlating the changes of the captured signal's
+/// level with those of the played one. Frames last audio_frame_interval.
+class EchoDelayEstimator {
+ public:
+  static constexpr std::size_t lag_count = 26;
+
+  void add_played_frame(PcmView frame);
+  void add_captured_frame(PcmView frame);
+  /// Returns how many frames were played after the one whose echo is captured now. Returns nothing
+  /// unless the correlation has shown that lag for a second.
+  std::optional<std::size_t> get_lag() const;
+
+ private:
+  double played_level_ = 0;
+  double captured_level_ = 0;
+  /// By lag. The sums forget their terms exponentially.
+  std::array<double, lag_count> played_changes_{};
+  std::array<double, lag_count> product_sums_{};
+  double played_square_sum_ = 0;
+  double captured_square_sum_ = 0;
+  std::size_t best_lag_ = 0;
+  int confirmed_frame_count_ = 0;
+};
+
+}  // namespace cedarline::audio
