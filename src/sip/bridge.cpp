@@ -196,6 +196,7 @@ void Bridge::handle_event(const Event& event) {
   } else if (event.kind == EventKind::call_held) {
     dialog_.set_hold(event.is_held);
   } else if (event.kind == EventKind::call_ended) {
+    reject_unless_rung();
     dialog_.end_call(event.error.code == ErrorCode::busy ? 486 : to_sip_status(event.reason));
     release_line(to_string(event.reason));
   }
@@ -206,14 +207,19 @@ void Bridge::end_call(int status, const std::string& reason) {
     return;
   }
   dialog_.end_call(status, reason);
+  reject_unless_rung();
   // A hang_up would count as the user's refusal of a ring.
-  if (stage_ == Stage::ringing_user_agent && !dialog_.has_rung()) {
-    context_.session.submit_command(
-        {.kind = CommandKind::reject, .presence = Presence::offline, .call_id = call_id_});
-  } else if (stage_ != Stage::awaiting_session && stage_ != Stage::ringing_user_agent) {
+  if (stage_ != Stage::awaiting_session && stage_ != Stage::ringing_user_agent) {
     context_.session.submit_command({.kind = CommandKind::hang_up, .call_id = call_id_});
   }
   release_line(reason);
+}
+
+void Bridge::reject_unless_rung() {
+  if (stage_ == Stage::ringing_user_agent && !dialog_.has_rung()) {
+    context_.session.submit_command(
+        {.kind = CommandKind::reject, .presence = Presence::offline, .call_id = call_id_});
+  }
 }
 
 void Bridge::handle_media(const MediaSettings& settings, bool is_held) {

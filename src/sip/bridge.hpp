@@ -35,7 +35,7 @@ class Bridge final : public std::enable_shared_from_this<Bridge>, private Dialog
   /// Call it often, and after each change of the session's state.
   void handle_tick(TimePoint now);
   /// Ends both sides. An unanswered call from SIP is refused with `status`. The Cedarline side of
-  /// an unanswered call to SIP is left to the end of the session, which must follow.
+  /// a call that rings at the phone is left to the end of the session, which must follow.
   void end_call(int status, const std::string& reason);
 
   void update_route(const Address& old_source, const Address& new_source) {
@@ -75,6 +75,8 @@ class Bridge final : public std::enable_shared_from_this<Bridge>, private Dialog
   void handle_dial_reply(const Reply& reply);
   void handle_answer_reply(const Reply& reply);
   void probe_silent_dialog(TimePoint now);
+  /// Makes a call whose phone has not rung a missed call with the reason `offline`.
+  void reject_unless_rung();
   void forward_hold();
   void store_media_source();
   void release_line(std::string_view cause);

@@ -131,6 +131,30 @@ def test_registration_follows_a_phone_that_dials_from_a_new_port(network: Networ
     phone.wait_for_message("INVITE")
 
 
+def test_call_to_a_dead_phone_is_missed_as_offline(network: Network) -> None:
+    gateway = Gateway(network, format_phone("ann"))
+    bob = start_callee(network, "bob")
+    phone = register_phone(network, "ann")
+    for count, statuses in enumerate(([], [100], [180]), 1):
+        call_id = bob.run_command("call", user="ann")["call_id"]
+        invite = phone.wait_for_message("INVITE")
+        for status in statuses:
+            phone.respond(invite, status)
+        # The gateway reads its datagrams in order.
+        phone.open_dialog("bob")
+        phone.run_request("OPTIONS")
+        bob.run_command("hang_up", call_id=call_id)
+        gateway.wait_for_log("has ended", count)
+    bob.run_command("call", user="ann")
+    phone.wait_for_message("INVITE")
+    gateway.stop_process()
+
+    laptop = network.start_peer("laptop")
+    laptop.sign_in("ann")
+    wait_until(lambda: sorted(call["reason"] for call in laptop.run_command(
+        "list_missed_calls")["missed_calls"]) == ["no_answer", *3 * ["offline"]])
+
+
 def test_phone_is_reached_after_a_change_of_its_contact_or_port(network: Network) -> None:
     Gateway(network, format_phone("ann"))
     bob = start_callee(network, "bob")

@@ -130,6 +130,13 @@ void CallManager::control_call(TimePoint now, CommandId id, const Command& comma
   Call* active = context_.active_call;
   const std::string subject = "call_id " + std::to_string(to_underlying(command.call_id));
   if (active == nullptr || !active->has_id(command.call_id)) {
+    // A gateway learns only from the end of a ring that its phone has not rung in time.
+    if (const IncomingCall* ended = find_incoming_call(
+            [&](const IncomingCall& call) { return call.has_id(command.call_id); });
+        ended != nullptr && ended->get_stage() == Call::Stage::ended &&
+        command.kind == CommandKind::reject && command.presence == Presence::offline) {
+      ended->report_user_offline(now);
+    }
     context_.peer.fail_command(id, {ErrorCode::unknown_call, subject + " is not in progress"});
     return;
   }

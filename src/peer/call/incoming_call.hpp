@@ -35,6 +35,10 @@ class IncomingCall final : public Call {
   void end_ring(TimePoint now, EndCause cause);
   /// A `presence` of busy, away or offline says that the user has not decided, and why.
   void reject_call(TimePoint now, Presence presence);
+  /// Corrects the missed call of a ring that has ended: it had not reached the user.
+  void report_user_offline(TimePoint now) const {
+    report_dial(now, caller_key_, MissedCallReason::offline);
+  }
   /// Returns nothing unless end_ring has ended the call.
   std::optional<RingOutcome> get_ring_outcome() const;
   /// Ends a new call without a ring, and tells its caller how the earlier ring of its dial ended.
