@@ -21,7 +21,8 @@ using Chunk = std::array<float, sample_rate / 100>;
 
 /// Version 0.3 is slow to find a longer delay, even if it is told.
 constexpr Duration processor_delay_max = 60ms;
-/// Both versions cover a true delay from one frame up to this, whatever they are told.
+/// Both versions cover these true delays, with a margin for the estimate's error of one frame.
+constexpr Duration covered_delay_min = 40ms;
 constexpr Duration covered_delay_max = 120ms;
 
 static_assert(EchoDelayEstimator::lag_count == EchoCanceller::delay_max / audio_frame_interval + 1);
@@ -79,7 +80,7 @@ void EchoCanceller::remove_echo(MutablePcmView captured_frame) {
   if (const std::optional<std::size_t> lag = estimator_.get_lag()) {
     const Duration delay = static_cast<int>(*lag) * audio_frame_interval;
     const Duration remaining_delay = delay - std::ssize(played_frames_) * audio_frame_interval;
-    if ((remaining_delay < audio_frame_interval && !played_frames_.empty()) ||
+    if ((remaining_delay < covered_delay_min && !played_frames_.empty()) ||
         remaining_delay > covered_delay_max) {
       set_delay(delay);
     }

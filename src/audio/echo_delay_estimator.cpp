@@ -10,10 +10,10 @@ namespace {
 constexpr double retention = 0.995;
 /// The mean square at -50 dB of full scale. Changes below it are noise.
 constexpr double power_floor = 1e4;
-/// Unrelated speech stays below it. An echo that straddles two frames gives 0.7.
-constexpr double correlation_min = 0.5;
-/// About two onsets of speech, because one change correlates with any other.
-constexpr double square_sum_min = 20;
+/// Of two adjacent lags together. Unrelated speech stays below it.
+constexpr double correlation_min = 0.8;
+/// Over one abrupt onset of loud speech, because one change correlates with any other.
+constexpr double square_sum_min = 100;
 constexpr int confirmed_frame_count_min = 1s / audio_frame_interval;
 
 /// Sets `level` to that of `frame`, and returns its change.
@@ -42,8 +42,11 @@ void EchoDelayEstimator::add_captured_frame(PcmView frame) {
     product_sums_[lag] = retention * product_sums_[lag] + change * played_changes_[lag];
   }
   const std::size_t lag = std::ranges::max_element(product_sums_) - product_sums_.begin();
+  // An echo that straddles two frames starts in the first, and ends in the second.
+  const double adjacent_sum = std::max({0.0, lag > 0 ? product_sums_[lag - 1] : 0,
+                                        lag + 1 < lag_count ? product_sums_[lag + 1] : 0});
   if (played_square_sum_ < square_sum_min ||
-      product_sums_[lag] <=
+      product_sums_[lag] + adjacent_sum <=
           correlation_min * std::sqrt(played_square_sum_ * captured_square_sum_) ||
       std::max(lag, best_lag_) - std::min(lag, best_lag_) > 1) {
     confirmed_frame_count_ = 0;
