@@ -93,11 +93,11 @@ Seen once, or only read:
 - Six replicas up to 980 ms apart were still down 165 s after repeated restarts.
 - In simulations by an outside generator, 3 of 10 seeds broke a promise: a late reply and a late end of a session, both on supernodes with at most 1% of a core, and a stranger's ring at an invisible user. That was probably [a ring during the setup](bugs/invisible-during-setup-rings-for-stranger.md), since fixed; the seed was not rerun.
 - A failed write of the roster record is not repeated. After `--witness-leases none`, a second `restore` may skip a wait. Shards never merge.
-- A token without `iat` is refused for a day after a `restore`. Peers that return to 0.3 exit, which can block takeovers.
+- Peers that return to 0.3 exit, which can block takeovers.
 - A switch of users can hold back `ringing` and the replies of call controls for 4.5 s.
-- A dead SIP phone is listed as `no_answer`, not `offline`. An `answer` that `sign_out` follows at once is listed as missed. On a terminal, `hang_up` after a refused dial misses the live call.
+- An `answer` that `sign_out` follows at once is listed as missed. On a terminal, `hang_up` after a refused dial misses the live call.
 - By reading, a key renewal ignores sessions with an expired certificate, and witnesses do not protect their `invisible`.
-- `CEDARLINE_PROXY` breaks `up`. Password hashes that have timed out keep a core busy.
+- Password hashes that have timed out keep a core busy.
 
 ## Carried over from 0.3
 

@@ -9,3 +9,9 @@
 **Cost.** The re-INVITE still admits any new stream for 1.5 s. After such a re-INVITE, a continuous stray stream can replace a phone that sends nothing for 0.5 s. After a transfer behind a NAT to a party that is silent for 1.5 s, an old party keeps the call while it sends.
 
 **Test.** `RtpSourceSelectorTest.RetiredStreamThatLastsIsReplacedOnlyAfterItHasStopped`.
+
+## What remains
+
+`RtpSourceSelectorTest.ExpectedFailureStrayStreamTakesNoCallAfterAReinvite` shows the first cost. Its packets are also exactly those of a transfer behind the NAT, in which the old party's last packets precede the new party's first,
+and `RetiredStreamThatContinuesAloneIsSelectedUntilANewOneStarts` requires that stream to be taken. No rule can tell the two apart without SRTP. Excluding the streams that precede the re-INVITE would not do:
+a PBX gives the new party the gateway's address first, so the right stream often starts early. A stray sender must know the call's port, and share the phone's public IP.

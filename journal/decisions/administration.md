@@ -56,6 +56,8 @@ Debian has libjwt 1.10.2, cpp-jwt 1.4 and Rhonabwy. libjwt is small, and uses th
 | A token has one form | No: ECDSA has many signatures, and the text ends at a zero byte | A token's id leaves out the signature |
 | Any `typ` passes | No: only `JWT` | Access tokens of type `at+jwt` are refused |
 
+libjwt was [later replaced by OpenSSL](../bugs/token-with-64-bit-claim-is-refused.md).
+
 Keys are replicated settings, not lines of `replica.toml`: one replica with an outdated file would leave sign-up open.
 
 A token sign-in could have been a third kind of login. Instead the token's use registers a proof for the device's key, and the ordinary challenge commits to it.

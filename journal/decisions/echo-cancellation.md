@@ -38,7 +38,7 @@ signal itself, and leaves the last 60 ms to the library. The reduction is then a
 | 0.3 | 60 ms | 80 ms |
 | 1.3 | 40 ms | 160 ms, the most that was tried |
 
-The default of 120 ms is an estimate from the ALSA buffers. No real sound device was measured. Reading `snd_pcm_delay` would remove the option, and was not built.
+The default of 120 ms is an estimate from the ALSA buffers. No real sound device was measured. It [missed PulseAudio's delay](../bugs/default-echo-delay-misses-pulseaudio.md), so the canceller now corrects it from the signals.
 
 ## The interface
 

@@ -185,7 +185,7 @@ and every change of code from there to e705cea. It found no broken promise, and 
 | The flood filter's detection window stayed open while no datagram was sampled. One shed sign-in, and the next backlog 10 minutes later, gave a service time of 9 minutes. Each rejected TCP connection then postponed accepts by 1 s instead of 1 ms, and the filter could close with no flood. | Fixed in e705cea: `PassShareControllerTest.EarlierBacklogDoesNotAffectTheNextOne` |
 | A link's initiator kept its choice of idle timeout across a new handshake, so the ends could use 90 s and 31 s. That cost a round trip, or a one-way message. | Fixed in 28990ba, without a test |
 | The audit did not judge `storm_recovery`, or presence after a crash. | It now ends with a storm: 30% of the signed-in devices and one supernode are killed. No broken build has been run against these rules. |
-| The gauge `serving` and the health endpoint report a lagging replica as serving while it redirects. | Open; the gauge `lagging` shows it |
+| The gauge `serving` and the health endpoint report a lagging replica as serving while it redirects. | Since fixed; `test_lagging_replica_redirects_its_clients_until_it_has_caught_up` checks the gauge |
 
 | Change | Judgement |
 |---|---|
