@@ -135,10 +135,10 @@ def test_call_to_a_dead_phone_is_missed_as_offline(network: Network) -> None:
     gateway = Gateway(network, format_phone("ann"))
     bob = start_callee(network, "bob")
     phone = register_phone(network, "ann")
-    for count, statuses in enumerate(([], [100], [180]), 1):
+    for count, status in enumerate((None, 100, 180), 1):
         call_id = bob.run_command("call", user="ann")["call_id"]
         invite = phone.wait_for_message("INVITE")
-        for status in statuses:
+        if status:
             phone.respond(invite, status)
         # The gateway reads its datagrams in order.
         phone.open_dialog("bob")
