@@ -37,6 +37,22 @@ constexpr double standby_uplink_share = 0.05;
 /// The low rate each way, and the states of two ends that look for another relay.
 constexpr double low_rate_charge_kbps = 2 * call::low_rate_kbps + 2;
 constexpr std::size_t low_rate_allowance_bytes = 3000;
+/// A relay that has no room for the low rate of all its calls gives each an equal share, down to
+/// this: a packet of the low rate a second each way, and the notices.
+constexpr double share_kbps_min = 5;
+/// A call without a path tries every supernode that it knows within this time. So refusals that
+/// last longer show that no relay has room.
+constexpr Duration shortage_duration_min = 2s;
+/// Longer than the pause between a call's rounds of attempts.
+constexpr Duration shortage_timeout = 3s;
+
+/// The packet that exceeds an allowance still passes, and each end gets a notice in each period.
+std::size_t compute_allowance_bytes(double share_kbps) {
+  constexpr double overhead_bytes = 270;
+  return share_kbps >= low_rate_charge_kbps
+             ? low_rate_allowance_bytes
+             : static_cast<std::size_t>(share_kbps * 1000 / 8 / 2 - overhead_bytes);
+}
 
 Rate to_byte_rate(double kbps) {
   const double bytes_per_second = std::max(kbps, 1.0) * 1000 / 8;
@@ -156,7 +172,7 @@ bool Relay::try_admit_probe(TimePoint now, const End& sender, std::size_t size) 
 bool Relay::try_activate(TimePoint now, Reservation& reservation) {
   if (!reservation.active_expiry) {
     const bool has_room = has_uplink_for(call::Reservation::RECOVERY);
-    if (!has_room && !has_uplink_for_rate_limited_call()) {
+    if (!has_room && !try_admit_rate_limited_call(now)) {
       return false;
     }
     add_to_totals(reservation, -1);
@@ -180,7 +196,7 @@ std::optional<TrafficClass> Relay::admit_packet(TimePoint now, const Reservation
   const bool has_low_rate = reservation.active_expiry && reservation.guarantee == Guarantee::low;
   if ((has_full_rate && sender.byte_count < active_allowance_bytes) ||
       (has_low_rate &&
-       sender.byte_count < sender.full_rate_byte_count + low_rate_allowance_bytes)) {
+       sender.byte_count < sender.full_rate_byte_count + low_rate_allowance_bytes_)) {
     sender.full_rate_byte_count += has_full_rate ? size : 0;
     return TrafficClass::relayed_audio;
   }
@@ -232,10 +248,9 @@ void Relay::handle_message(TimePoint now, const link::Message& message) {
   const Reservation* existing = find_reservation(call::derive_token(*secret, Side::owner));
   const bool is_owner = existing != nullptr && existing->owner == message.session->user;
   if (message.request) {
-    const bool is_admitted =
-        existing == nullptr && accepts_reservations() &&
-        (has_uplink_for(request->purpose()) ||
-         (request->accepts_rate_limit() && has_uplink_for_rate_limited_call()));
+    const bool is_admitted = existing == nullptr && accepts_reservations() &&
+                             (has_uplink_for(request->purpose()) ||
+                              (request->accepts_rate_limit() && try_admit_rate_limited_call(now)));
     if (is_admitted) {
       Reservation& reservation =
           add_reservation(now, message, call::derive_token(*secret, Side::owner), false);
@@ -286,8 +301,20 @@ bool Relay::accepts_reservations() const {
   return !host_.is_draining() && reservations_.size() < reservations_max;
 }
 
-bool Relay::has_uplink_for_rate_limited_call() const {
-  return (active_count_ + 1) * low_rate_charge_kbps <= get_budget().ceiling_kbps;
+bool Relay::try_admit_rate_limited_call(TimePoint now) {
+  const double share_kbps = get_budget().ceiling_kbps / (active_count_ + 1);
+  if (share_kbps >= low_rate_charge_kbps) {
+    return true;
+  }
+  if (std::exchange(shortage_time_, now) + shortage_timeout < now) {
+    shortage_start_time_ = now;
+  }
+  return share_kbps >= share_kbps_min && shortage_start_time_ + shortage_duration_min <= now;
+}
+
+double Relay::get_low_rate_share_kbps() const {
+  return std::clamp(std::floor(get_budget().ceiling_kbps / std::max(active_count_, 1)),
+                    share_kbps_min, low_rate_charge_kbps);
 }
 
 bool Relay::has_uplink_for(call::Reservation::Purpose purpose) const {
@@ -438,8 +465,10 @@ void Relay::assign_guarantees(TimePoint now) {
   const RelayBudget budget = get_budget();
   double free_kbps = budget.ceiling_kbps;
   double upgrade_kbps = free_kbps - static_cast<double>(calls.size()) * low_rate_charge_kbps;
+  const double share_kbps = get_low_rate_share_kbps();
+  low_rate_allowance_bytes_ = compute_allowance_bytes(share_kbps);
   for (Reservation* reservation : calls) {
-    free_kbps -= low_rate_charge_kbps;
+    free_kbps -= share_kbps;
     upgrade_kbps -= active_charge_kbps - low_rate_charge_kbps;
     // A call of a fixed rate would lose frames, so it does not yield to presence.
     const double presence_kbps =

@@ -91,7 +91,10 @@ class Relay final : public overlay::SupernodeComponent, private link::Handler {
   void handle_message(TimePoint now, const link::Message& message) override;
   bool has_uplink_for(call::Reservation::Purpose purpose) const;
   bool accepts_reservations() const;
-  bool has_uplink_for_rate_limited_call() const;
+  /// Returns whether a call without a path may use this relay below the full rate.
+  bool try_admit_rate_limited_call(TimePoint now);
+  /// Returns the uplink that each call below the full rate holds.
+  double get_low_rate_share_kbps() const;
   Reservation& add_reservation(TimePoint now, const link::Message& request, call::Token token,
                                bool is_provisional);
   void handle_proxy_request(TimePoint now, const link::Message& message,
@@ -136,6 +139,11 @@ class Relay final : public overlay::SupernodeComponent, private link::Handler {
   TimePoint period_start_;
   /// At the last assign_guarantees.
   std::uint32_t uplink_kbps_ = UINT32_MAX;
+  /// What each end with Guarantee::low may send per period.
+  std::size_t low_rate_allowance_bytes_ = 0;
+  /// The first and the last of the latest series of calls that found no room for the low rate.
+  TimePoint shortage_start_time_ = TimePoint::min();
+  TimePoint shortage_time_ = TimePoint::min();
   double pool_utilization_ = 1;
   bool is_pool_exhausted_ = false;
   double load_kbps_ = 0;

@@ -91,10 +91,8 @@ TEST_F(UnevenPoolTest, CallsSurviveTheLossOfThreeQuartersOfTheUplink) {
   expect_calls_to_survive_loss(0.75);
 }
 
-// journal/bugs/calls-drop-in-saturated-pool.md
-TEST_F(UnevenPoolTest, ExpectedFailureCallsSurviveTheLossOfMostOfTheUplink) {
-  expect_calls_to_survive_loss(0.85);
-}
+// The others have no room for the low rate of every call.
+TEST_F(UnevenPoolTest, CallsSurviveTheLossOfMostOfTheUplink) { expect_calls_to_survive_loss(0.85); }
 
 }  // namespace
 }  // namespace cedarline::test
