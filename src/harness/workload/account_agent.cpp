@@ -144,7 +144,9 @@ void AccountAgent::change_account(Random& random) {
   const UserIndex user = device_.get_user();
   const ValueToken token = draw_token(random);
   const double choice = random.draw_fraction();
-  if (choice < account_creation_share && !state.has_created_account) {
+  // The creator's state is erased for the read-back, which would destroy a witness.
+  if (choice < account_creation_share && !state.has_created_account &&
+      !device_.get_profile().is_eligible) {
     state.has_created_account = true;
     const UserIndex created_user = device_.get_created_user();
     send_command({.kind = CommandKind::create_account,
