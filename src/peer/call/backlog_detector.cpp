@@ -161,14 +161,21 @@ void BacklogDetector::evaluate_window(TimePoint now, const Sender& sender) {
   overflow_start_ = is_overflowing ? std::min(overflow_start_, now) : overflow_start_;
   // Another program's upload fills a queue too, and takes whatever the call gives up. So a queue
   // alone limits the rate only if no buffer bounds it.
+  const bool is_falling_behind =
+      sender.uses_tcp &&
+      static_cast<double>(window_.frame_count) < deficient_frame_rate * seconds &&
+      delay_min_ - previous_delay_min_ > (now - start_time) / 5;
+  // One such window is also what the retransmissions of two lost segments cause.
+  const bool is_deficit_confirmed =
+      (deficit_window_end_ != never && deficit_window_end_ == previous_window_end_) ||
+      now < limit_time_ + overflow_memory;
+  deficit_window_end_ = is_falling_behind ? now : deficit_window_end_;
   const bool is_unbounded =
       is_changing && delay_min_ > foreign_queue_.get_delay_max() &&
-      (delay_min_ > buffer_delay_max ||
-       (sender.uses_tcp &&
-        static_cast<double>(window_.frame_count) < deficient_frame_rate * seconds &&
-        delay_min_ - previous_delay_min_ > (now - start_time) / 5));
+      (delay_min_ > buffer_delay_max || (is_falling_behind && is_deficit_confirmed));
   requires_limit_ =
       is_unbounded || (is_overflowing && now < overflow_start_ + overflow_duration_max);
+  limit_time_ = requires_limit_ ? now : limit_time_;
   if ((!sender.awaits_search || backlog_start_ + search_duration <= now) &&
       (is_changing || requires_limit_)) {
     detection_time_ = now;

@@ -70,6 +70,10 @@ class BacklogDetector {
   TimePoint loss_start_ = no_deadline;
   /// When the loss of an overflow last ended.
   TimePoint recovery_time_ = never;
+  /// The end of the last window in which a TCP sender's queue grew, and too few frames arrived.
+  TimePoint deficit_window_end_ = never;
+  /// The end of the last window that required a limit.
+  TimePoint limit_time_ = never;
   TimePoint detection_time_ = never;
   Duration delay_min_ = Duration::max();
   Duration previous_delay_min_{};

@@ -11,7 +11,8 @@ struct BacklogDetectorTest : testing::Test {
     quality.add_packet(now, packet_number, delay, true);
     detector.add_packet(now, quality, std::span(&frame, 1));
     Schedule schedule{now};
-    detector.update_measurement(schedule, {});
+    detector.update_measurement(schedule, sender);
+    is_limited |= detector.get_backlog_kbps(now) % unlimited_backlog_kbps != 0;
   }
 
   /// For 20 s, only the packets at `offsets` of each burst of ten arrive, in that order.
@@ -25,6 +26,18 @@ struct BacklogDetectorTest : testing::Test {
     }
   }
 
+  /// Each packet is `delay_step` later than the one before, but none overtakes another.
+  void receive_stream(int packet_count, Duration delay_step) {
+    for (int count = 0; count < packet_count; ++count) {
+      const Duration delay = std::max(quality.get_last_delay() + delay_step, Duration{});
+      now += audio_frame_interval + delay - quality.get_last_delay();
+      receive_packet(++stream_packet_count, delay);
+    }
+  }
+
+  BacklogDetector::Sender sender;
+  std::uint32_t stream_packet_count = 0;
+  bool is_limited = false;
   TimePoint now{1h};
   PathQuality quality;
   BacklogDetector detector;
@@ -38,6 +51,25 @@ TEST_F(BacklogDetectorTest, ReorderedBurstsAreNoOverflow) {
 TEST_F(BacklogDetectorTest, LossInReorderedBurstsIsAnOverflow) {
   receive_bursts({4, 0, 9, 5, 7});
   EXPECT_NE(detector.get_detection_time(), never);
+}
+
+TEST_F(BacklogDetectorTest, ThreeTcpStallsInARowRequireNoLimit) {
+  sender.uses_tcp = true;
+  for (int phase = 0; phase < 26; ++phase) {
+    receive_stream(100 + phase, -audio_frame_interval);
+    for (int stall_count = 0; stall_count < 3; ++stall_count) {
+      receive_stream(1, 300ms);
+      receive_stream(5, -audio_frame_interval);
+    }
+  }
+  EXPECT_FALSE(is_limited);
+}
+
+TEST_F(BacklogDetectorTest, TcpUplinkOfHalfTheRateRequiresALimitWithin2Seconds) {
+  sender.uses_tcp = true;
+  receive_stream(100, 0s);
+  receive_stream(50, audio_frame_interval);
+  EXPECT_TRUE(is_limited);
 }
 
 }  // namespace
