@@ -414,6 +414,16 @@ bool CallConnection::is_ready_for_audio(Schedule& schedule) const {
          (has_media_path() && schedule.is_due(start_time_ + get_loss_timeout(get_typical_rtt())));
 }
 
+Duration CallConnection::get_queue_delay() const {
+  std::optional<Duration> rtt_min;
+  for (const Path& path : paths_) {
+    if (path.rtt.has_sample()) {
+      rtt_min = std::min(rtt_min.value_or(Duration::max()), path.last_rtt);
+    }
+  }
+  return std::max(rtt_min.value_or(Duration{}) - get_typical_rtt().get_rtt(), Duration{});
+}
+
 bool CallConnection::is_lost(Schedule& schedule) {
   return is_confirmed() &&
          (schedule.is_due(std::max(receive_time_, start_time_) + connection_timeout) ||

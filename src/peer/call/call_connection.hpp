@@ -92,6 +92,8 @@ class CallConnection {
     const Path* path = state_.find_send_path(paths_);
     return (path != nullptr ? paths_.get_rtt(*path) : paths_.get_typical_rtt()).get_rtt();
   }
+  /// Returns by how much the latest round trip of the fastest path exceeds the typical one.
+  Duration get_queue_delay() const;
   CallQuality get_quality() const { return audio_.get_quality(); }
   std::size_t get_frame_size_max() const { return audio_.get_frame_size_max(); }
   bool has_media_path() const { return receive_time_ != never; }

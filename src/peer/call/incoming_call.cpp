@@ -218,7 +218,7 @@ void IncomingCall::update_stage(Schedule& schedule) {
   // A replayed invite costs the directory one request.
   if (get_stage() != Stage::ended &&
       (is_new_ || connection->is_confirmed() || !permits_.has_requested())) {
-    permits_.renew_permit(schedule, connection->get_dial_age(now));
+    permits_.renew_permit(schedule, connection->get_dial_age(now), connection->get_queue_delay());
   }
 }
 

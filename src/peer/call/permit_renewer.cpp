@@ -56,7 +56,8 @@ Duration PermitRenewer::get_directory_interval(TimePoint now) const {
   if (directory_.granted_number != directory_.last_request.number) {
     return interval_min;
   }
-  return std::max(remaining_lifetime - get_witness_margin() - permit_delay_max, interval_min);
+  return std::max(remaining_lifetime - get_witness_margin() - permit_delay_max - 2 * queue_delay_,
+                  interval_min);
 }
 
 // The witnesses take two round trips, and so does an answer with the caller's acceptance.
@@ -81,7 +82,8 @@ TimePoint PermitRenewer::get_witness_request_time() const {
                   subtract(witnesses_, witness::permit_lifetime - witness::permit_renewal_age));
 }
 
-void PermitRenewer::renew_permit(Schedule& schedule, Duration dial_age) {
+void PermitRenewer::renew_permit(Schedule& schedule, Duration dial_age, Duration queue_delay) {
+  queue_delay_ = queue_delay;
   demand_time_ = has_requested() ? demand_time_ : schedule.now;
   ask_directory(schedule, dial_age);
   ask_witnesses(schedule, dial_age);

@@ -16,8 +16,8 @@ class PermitRenewer {
       : context_(context), callbacks_(context), caller_(caller), is_name_reused_(is_name_reused) {}
 
   /// Sends the first request at once, and the later ones when they are due. `dial_age` is from
-  /// the DialClock.
-  void renew_permit(Schedule& schedule, Duration dial_age);
+  /// the DialClock. A request may wait for `queue_delay` in this end's uplink.
+  void renew_permit(Schedule& schedule, Duration dial_age, Duration queue_delay);
 
   /// Asks for a permit whose request follows this call. No clock is needed to trust that one, so a
   /// pause of the machine cannot hide an earlier takeover. If it `is_urgent`, every replica is
@@ -100,6 +100,7 @@ class PermitRenewer {
   Source witnesses_;
   /// From a request to the directory's permit, which includes the commit.
   RttEstimator rtt_;
+  Duration queue_delay_{};
   /// Of the first request, or of require_fresh_permit. An answer check postpones it.
   TimePoint demand_time_ = never;
   /// no_deadline while a request is open, or the witnesses have found the block list outdated.

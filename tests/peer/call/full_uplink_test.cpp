@@ -103,7 +103,7 @@ TEST_F(SlowCalleeTest, RandomLossCostsAFixedRateFewOtherFrames) {
 }
 
 // The probes of the call's setup queue ahead of the requests that renew the ring's permit.
-TEST_F(SlowCalleeTest, ExpectedFailureRingLastsBehindADeepBuffer) {
+TEST_F(SlowCalleeTest, RingLastsBehindADeepBuffer) {
   limit_uplink(callee, 20, 1500ms);
   filter = [this, uplink = filter](Packet& packet) {
     callee.service_rtt = 2 * network.one_way_delay + std::max(idle_time - network.now, Duration{});
