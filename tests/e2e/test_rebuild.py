@@ -2,6 +2,7 @@
 
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 from cluster import RECOVERY_TIMEOUT, Cluster, start_replicas, wait_until_serving
@@ -84,6 +85,26 @@ def test_scan_that_the_log_has_passed_is_repeated_only_after_the_open(tmp_path: 
         cluster.check_durability()
         assert receiver.count_events("checkpoint_offered") > 1
         wait_until(lambda: receiver.count_events("store_verified") > verification_count)
+
+
+def test_receiver_with_a_failing_disk_costs_its_sources_few_checkpoints(tmp_path: Path) -> None:
+    with Cluster(tmp_path) as cluster:
+        receiver, *others = cluster.replicas
+        cluster.import_accounts()
+        start_replicas(cluster.replicas)
+        receiver.wipe_disk()
+        failing_file = receiver.data_directory / "scratch/store/CURRENT"
+        receiver.command_prefix = ["strace", "--quiet=all", "--follow-forks", "--output=/dev/null",
+                                   "--daemonize=pgroup", f"--trace-path={failing_file}",
+                                   "--inject=openat:error=EIO"]
+        offer_count = receiver.count_events("checkpoint_offered")
+        receiver.start_process()
+        wait_until(lambda: receiver.count_events("checkpoint_offered") >= offer_count + 5,
+                   RECOVERY_TIMEOUT)
+        time.sleep(5)
+        assert receiver.count_events("checkpoint_offered") <= offer_count + 6
+        assert sum(len(list(replica.data_directory.glob("scratch/export-*")))
+                   for replica in others) <= 1
 
 
 def test_long_log_is_applied_from_a_copy_of_the_database(tmp_path: Path) -> None:

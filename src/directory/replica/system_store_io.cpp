@@ -2,16 +2,20 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "base/backoff.hpp"
 #include "directory/recovery/trimming.hpp"
 #include "directory/replica/client_service.hpp"
 #include "directory/supervisor/event_log.hpp"
 #include "migration/directory/store_files.hpp"
+#include "runtime/files.hpp"
 
 namespace cedarline::directory {
 
 namespace fs = std::filesystem;
 
 constexpr Duration catch_up_poll_interval = 100ms;
+/// After a download that failed here. Each checkpoint makes its source flush, and soon compact.
+constexpr Backoff export_backoff{500ms, 30s};
 
 SystemStoreIo::SystemStoreIo(ReplicaState& state, ServiceState& service)
     : state_(state), service_(service), files_(state.data_directory.get_scratch_path("store")) {}
@@ -60,8 +64,25 @@ DownloadResult SystemStoreIo::download_store(std::uint32_t source_index, bool ar
   if (archives_store) {
     prepare_space(refused_size_, true);  // Or each attempt would cost the source a checkpoint.
   }
-  return download_checkpoint(*state_.get_peer(source_index).get_client(), archives_store,
-                             stop_token);
+  // A disk that cannot do this costs the source nothing, and its repair is noticed at once.
+  runtime::create_private_directory(files_.get_directory());
+  if (failed_download_count_ > 0) {
+    state_.sleep_unless_stopped(stop_token, export_backoff.get_limit(failed_download_count_ - 1));
+  }
+  const auto client = state_.get_peer(source_index).get_client();
+  const rpc::Manifest manifest = client->export_checkpoint({});
+  try {
+    const DownloadResult result =
+        download_checkpoint(*client, manifest, archives_store, stop_token);
+    failed_download_count_ = 0;
+    return result;
+  } catch (const rpc::RpcError&) {
+    throw;
+  } catch (...) {
+    ++failed_download_count_;
+    client->release_export(manifest);
+    throw;
+  }
 } catch (const rpc::RpcError&) {
   if (state_.data_directory.is_full()) {
     files_.discard_files();
@@ -89,13 +110,14 @@ void SystemStoreIo::prepare_space(std::uint64_t missing_size, bool archives_stor
   fs::remove_all(state_.data_directory.get_store_path());
 }
 
-DownloadResult SystemStoreIo::download_checkpoint(ControlClient& client, bool archives_store,
+DownloadResult SystemStoreIo::download_checkpoint(ControlClient& client,
+                                                  const rpc::Manifest& manifest,
+                                                  bool archives_store,
                                                   const std::stop_token& stop_token) {
   const DataDirectory& data_directory = state_.data_directory;
   const DownloadOptions options{
       .bytes_per_second = service_.config.load().get_transfer_bytes_per_second(),
       .stop_token = stop_token};
-  const rpc::Manifest manifest = client.export_checkpoint(options);
   state_.store_status.modify(
       [&](auto& status) { status.set_download_revision(manifest.revision()); });
   // A store that is archived shares no file with its replacement.

@@ -24,8 +24,8 @@ class SystemStoreIo final : public StoreIo {
  private:
   void end_rebuild_when_caught_up(const std::stop_token& stop_token);
   void prepare_space(std::uint64_t missing_size, bool archives_store);
-  DownloadResult download_checkpoint(ControlClient& client, bool archives_store,
-                                     const std::stop_token& stop_token);
+  DownloadResult download_checkpoint(ControlClient& client, const rpc::Manifest& manifest,
+                                     bool archives_store, const std::stop_token& stop_token);
 
   ReplicaState& state_;
   ServiceState& service_;
@@ -33,6 +33,8 @@ class SystemStoreIo final : public StoreIo {
   CheckpointFiles files_;
   /// What was missing of the last checkpoint, if the disk had no room for that.
   std::uint64_t refused_size_ = 0;
+  /// In a row, with a checkpoint but without a failure of the connection.
+  int failed_download_count_ = 0;
   /// The store's last service ended without an error, so a download may link its table files.
   bool is_store_intact_ = false;
   /// A checkpoint has passed the scan of all keys, and no store has caught up or failed since.
