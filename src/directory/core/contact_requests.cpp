@@ -35,57 +35,33 @@ bool try_charge_request(proto::AccountAttributes& attributes, std::int64_t unix_
   return is_allowed;
 }
 
-/// Returns the users whom one write both adds to a list and removes from it. Such a write reaches
-/// no limit, so each of those changes has taken effect.
-std::vector<UserId> list_reversed_users(const proto::ListChanges& write) {
-  std::vector<UserId> users;
-  for (const proto::ListChange& change : write.changes()) {
-    if (!change.is_removal() &&
-        std::ranges::any_of(write.changes(), [&](const proto::ListChange& other) {
-          return other.is_removal() && other.is_block_list() == change.is_block_list() &&
-                 other.user_name() == change.user_name();
-        })) {
-      users.push_back(crypto::derive_user_id(change.user_name()));
-    }
-  }
-  return users;
-}
-
 }  // namespace
 
-// `account` holds the lists after the whole write, which show no change that it has reversed.
-void InboxStore::apply_list_changes(UserId user, Account& account, const proto::Command& command,
-                                    LogRules rules) {
-  const std::vector<UserId> reversed_users = rules >= LogRules::version_0_4
-                                                 ? list_reversed_users(command.change_lists())
-                                                 : std::vector<UserId>();
-  erase_answered_requests(user, account, reversed_users);
-  std::uint32_t limited_mask = 0;
-  std::uint32_t change_bit = 1;
-  for (const proto::ListChange& change : command.change_lists().changes()) {
-    const UserId target = crypto::derive_user_id(change.user_name());
-    const bool is_addition = !change.is_block_list() && !change.is_removal();
-    const bool is_revocation = change.is_block_list() != change.is_removal();
-    if (is_revocation &&
-        (!account.grants_access(target) || std::ranges::count(reversed_users, target) > 0)) {
-      close_request(user, target, Entry::WITHDRAWN, command.unix_time(), rules);
-    } else if (is_addition && account.grants_access(target) &&
-               !accounts_.grants_access(target, user) &&
-               !try_send_request(user, account, target, command.unix_time())) {
-      limited_mask |= change_bit;
-    }
-    change_bit <<= 1;
+void InboxStore::apply_list_change(UserId user, Account& account, const proto::Command& command,
+                                   int index, LogRules rules) {
+  const proto::ListChange& change = command.change_lists().changes(index);
+  if (rules >= LogRules::version_0_4 && !change.is_removal()) {
+    erase_answered_requests(user, account);
+  }
+  const UserId target = crypto::derive_user_id(change.user_name());
+  const bool is_addition = !change.is_block_list() && !change.is_removal();
+  const bool is_revocation = change.is_block_list() != change.is_removal();
+  std::uint32_t limited_mask = index == 0 ? 0 : account.attributes.limited_request_mask();
+  if (is_revocation && !account.grants_access(target)) {
+    close_request(user, target, Entry::WITHDRAWN, command.unix_time(), rules);
+  } else if (is_addition && account.grants_access(target) &&
+             !accounts_.grants_access(target, user) &&
+             !try_send_request(user, account, target, command.unix_time())) {
+    limited_mask |= 1U << index;
   }
   account.attributes.set_limited_request_mask(limited_mask);
 }
 
-void InboxStore::erase_answered_requests(UserId user, const Account& account,
-                                         std::span<const UserId> reversed_users) {
+void InboxStore::erase_answered_requests(UserId user, const Account& account) {
   proto::StoredInbox inbox = load_inbox(user);
   if (erase_entries(*inbox.mutable_requests(), [&](const Entry& request) {
         return account.has_contact(UserId{request.sender()}) ||
-               account.has_blocked(UserId{request.sender()}) ||
-               std::ranges::count(reversed_users, UserId{request.sender()}) > 0;
+               account.has_blocked(UserId{request.sender()});
       })) {
     store_inbox(user, inbox);
   }

@@ -37,7 +37,7 @@ void append_bounded(auto& list, auto element, int size_max) {
 std::optional<bool> find_earlier_membership(const auto& changes, UserId user,
                                             const DialDate& dial) {
   const auto next = std::ranges::find_if(changes, [&](const proto::StoredListChange& change) {
-    return UserId{change.user()} == user && dial.precedes(change.unix_time());
+    return UserId{change.user()} == user && dial.precedes(change);
   });
   return next != changes.end() ? std::optional(next->is_removal()) : std::nullopt;
 }
@@ -171,7 +171,8 @@ bool InboxStore::accepts_missed_call(UserId callee, UserId caller, const DialDat
 
 void InboxStore::record_list_changes(UserId user, const Account& account,
                                      std::span<const proto::ListChange* const> changes,
-                                     std::int64_t unix_time) {
+                                     std::int64_t unix_time,
+                                     const std::optional<LogDate>& log_date) {
   proto::StoredInbox inbox = load_inbox(user);
   const auto is_policy = [](const proto::ListChange* change) {
     return change->user_name() == strangers_name;
@@ -187,6 +188,10 @@ void InboxStore::record_list_changes(UserId user, const Account& account,
     stored.set_user(to_underlying(crypto::derive_user_id(change->user_name())));
     stored.set_unix_time(unix_time);
     stored.set_is_removal(change->is_removal());
+    if (log_date) {
+      stored.set_clock_era(log_date->era);
+      stored.set_log_time_ns(log_date->time.count());
+    }
     auto* list = inbox.mutable_contact_changes();
     if (change->is_block_list()) {
       list = is_policy(change) ? inbox.mutable_policy_changes() : inbox.mutable_block_changes();
@@ -240,14 +245,18 @@ bool InboxStore::was_excluded_by_lists(const proto::StoredInbox& inbox, UserId c
 }
 
 void InboxStore::apply_reports(UserId reporter, const proto::MissedCallReports& reports,
-                               std::int64_t unix_time, LogRules rules) {
+                               std::int64_t unix_time, const std::optional<LogDate>& log_date,
+                               LogRules rules) {
   const bool has_rules_0_4 = rules >= LogRules::version_0_4;
   for (const proto::MissedCallReport& report : reports.reports()) {
     const UserId other_user{report.other_user()};
     const UserId callee = report.is_incoming() ? reporter : other_user;
     const UserId caller = report.is_incoming() ? other_user : reporter;
     const std::int64_t dial_time = unix_time - report.age_seconds();
-    DialDate dial{dial_time};
+    DialDate dial{.time = dial_time, .log_date = log_date};
+    if (log_date) {
+      dial.log_date->time -= std::chrono::seconds(report.age_seconds());
+    }
     if (has_rules_0_4 && report.age_seconds() <= prompt_report_age_max.count()) {
       dial.credible_time_max = unix_time + wall_clock_skew_max.count();
     }
@@ -288,7 +297,7 @@ void InboxStore::apply_reports(UserId reporter, const proto::MissedCallReports& 
   }
 }
 
-bool InboxStore::apply_write(UserId user, Account& account, const proto::Command& command,
+void InboxStore::apply_write(UserId user, Account& account, const proto::Command& command,
                              LogRules rules) {
   if (command.has_clear_missed_calls()) {
     if (proto::StoredInbox inbox = load_inbox(user); !inbox.missed_calls().empty()) {
@@ -298,15 +307,13 @@ bool InboxStore::apply_write(UserId user, Account& account, const proto::Command
   } else if (command.has_reject_request()) {
     close_request(UserId{command.reject_request()}, user, proto::StoredEntry::REJECTED,
                   command.unix_time(), rules);
-  } else if (command.has_unix_time() && !command.change_lists().changes().empty()) {
-    const auto get_state = [&attributes = account.attributes] {
-      return std::pair(attributes.request_budget_time(), attributes.limited_request_mask());
-    };
-    const auto old_state = get_state();
-    apply_list_changes(user, account, command, rules);
-    return get_state() != old_state;
+  } else if (rules < LogRules::version_0_4 && command.has_unix_time() &&
+             !command.change_lists().changes().empty()) {
+    erase_answered_requests(user, account);
+    for (int index = 0; index < command.change_lists().changes_size(); ++index) {
+      apply_list_change(user, account, command, index, rules);
+    }
   }
-  return false;
 }
 
 }  // namespace cedarline::directory

@@ -19,9 +19,16 @@ struct DialDate {
   std::int64_t time = 0;
   /// A later date of an earlier command is that of a wall clock which has been set back since.
   std::int64_t credible_time_max = INT64_MAX;
+  /// The same instant on the log clock, which nobody sets back.
+  std::optional<LogDate> log_date;
 
   bool precedes(std::int64_t change_time) const {
     return time < change_time && change_time <= credible_time_max;
+  }
+  bool precedes(const proto::StoredListChange& change) const {
+    return log_date && log_date->era == change.clock_era()
+               ? log_date->time < Duration(change.log_time_ns())
+               : precedes(change.unix_time());
   }
 };
 
@@ -40,16 +47,21 @@ class InboxStore {
 
   /// These two may change the SessionRow of any user. A copy of either command changes nothing.
   void apply_reports(UserId reporter, const proto::MissedCallReports& reports,
-                     std::int64_t unix_time, LogRules rules);
+                     std::int64_t unix_time, const std::optional<LogDate>& log_date,
+                     LogRules rules);
   void mark_as_read(UserId user, std::uint64_t number);
 
   /// The part of a write of `user` that concerns inboxes. It follows the list changes, and leaves
-  /// the SessionRow of `user` as it is. Returns whether it has changed `account`.
-  bool apply_write(UserId user, Account& account, const proto::Command& command, LogRules rules);
+  /// the SessionRow of `user` as it is.
+  void apply_write(UserId user, Account& account, const proto::Command& command, LogRules rules);
+  /// Sends or closes the contact request that list change `index` of `command` concerns. `account`
+  /// has the lists after that change; under the rules of version 0.3, after the whole write.
+  void apply_list_change(UserId user, Account& account, const proto::Command& command, int index,
+                         LogRules rules);
   /// `changes` are those of one write that have altered a list. `account` has their result.
   void record_list_changes(UserId user, const Account& account,
                            std::span<const proto::ListChange* const> changes,
-                           std::int64_t unix_time);
+                           std::int64_t unix_time, const std::optional<LogDate>& log_date);
   /// In its place, under the rules of version 0.3: a change has ended the exclusion of `caller`.
   void add_admission(UserId user, UserId caller, std::int64_t unix_time);
   void erase_inbox(UserId user);
@@ -64,15 +76,12 @@ class InboxStore {
   bool was_excluded_by_lists(const proto::StoredInbox& inbox, UserId callee, UserId caller,
                              const DialDate& dial) const;
 
-  /// The next four are in contact_requests.cpp.
-  void apply_list_changes(UserId user, Account& account, const proto::Command& command,
-                          LogRules rules);
+  /// The next three, and apply_list_change, are in contact_requests.cpp.
   /// Returns false if a limit refuses it.
   bool try_send_request(UserId sender, Account& account, UserId recipient, std::int64_t unix_time);
   void close_request(UserId sender, UserId recipient, proto::StoredEntry::RequestState state,
                      std::int64_t unix_time, LogRules rules);
-  void erase_answered_requests(UserId user, const Account& account,
-                               std::span<const UserId> reversed_users);
+  void erase_answered_requests(UserId user, const Account& account);
 
   KeyValueStore& store_;
   const AccountStore& accounts_;

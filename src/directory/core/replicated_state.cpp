@@ -73,6 +73,18 @@ bool has_revocation(const proto::ListChanges& changes) {
   });
 }
 
+std::optional<LogDate> find_exact_date(const BatchHeader& header, ClockEra era) {
+  return header.clock_status == ClockStatus::exact && header.clock_era == era && era != 0
+             ? std::optional(LogDate{era, Duration(header.log_time_ns)})
+             : std::nullopt;
+}
+
+void record_previous_counter(SessionRow& row, LogRules rules) {
+  row.previous_counter = rules >= LogRules::version_0_4
+                             ? std::min<std::uint32_t>(row.resume_counter, previous_counter_max)
+                             : row.resume_counter & previous_counter_max;
+}
+
 void end_session(SessionRow& row) {
   row.owner_id = 0;
   row.session_id = 0;
@@ -124,6 +136,7 @@ std::vector<BatchHeader> ReplicatedState::apply_entry(TimePoint now, Revision re
   for (std::size_t index = 0; index < parsed.headers.size(); ++index) {
     rules_ = parsed.rules[index];
     advance_clocks(now, parsed.headers[index]);
+    batch_date_ = find_exact_date(parsed.headers[index], clock_.get_era());
     for (const LogCommand& command : parsed.commands[index]) {
       if (const auto* message = std::get_if<proto::Command>(&command);
           message != nullptr && message->has_suspend_service()) {
@@ -324,7 +337,7 @@ void ReplicatedState::replace_certificate(SessionRow& row) {
 void ReplicatedState::advance_epoch(SessionRow& row, const SignInCommand& command) {
   const bool is_resume = command.type == CommandType::resume;
   if (command.certificate) {
-    row.previous_counter = row.resume_counter % (1U << previous_counter_bit_count);
+    record_previous_counter(row, rules_);
     row.starts_login = starts_login(row, command) ? 1 : 0;
     if (row.starts_login != 0 && is_resume && rules_ >= LogRules::version_0_4 &&
         login_times_.find_installation_id(row.user) == 0) {
@@ -469,7 +482,8 @@ void ReplicatedState::apply_session_command(TimePoint now, UserId user,
       }
       return;
     case proto::Command::kReportMissedCalls:
-      inboxes_.apply_reports(user, command.report_missed_calls(), command.unix_time(), rules_);
+      inboxes_.apply_reports(user, command.report_missed_calls(), command.unix_time(), batch_date_,
+                             rules_);
       return;
     case proto::Command::kMarkInboxRead:
       inboxes_.mark_as_read(user, command.mark_inbox_read());
@@ -567,7 +581,7 @@ std::uint32_t ReplicatedState::revoke_login(UserId user, const Account& account)
     revoke_session(row);
   }
   row.generation = std::max(row.generation, epoch_floor_) + 1;
-  row.previous_counter = row.resume_counter % (1U << previous_counter_bit_count);
+  record_previous_counter(row, rules_);
   row.starts_login = 1;
   row.resume_counter = 0;
   row.previous_write_sequence = static_cast<std::uint8_t>(std::exchange(row.write_sequence, 0));
@@ -682,6 +696,12 @@ void ReplicatedState::apply_write(SessionRow& row, const proto::Command& command
   bool is_changed = false;
   bool has_grant = false;
   std::vector<const proto::ListChange*> effective_changes;
+  const bool has_ordered_requests = rules_ >= LogRules::version_0_4 && command.has_unix_time();
+  const auto get_request_state = [&attributes = account.attributes] {
+    return std::pair(attributes.request_budget_time(), attributes.limited_request_mask());
+  };
+  const auto old_request_state = get_request_state();
+  int change_index = 0;
   for (const proto::ListChange& change : command.change_lists().changes()) {
     const UserId target = crypto::derive_user_id(change.user_name());
     const bool had_access = account.grants_access(target);
@@ -690,6 +710,9 @@ void ReplicatedState::apply_write(SessionRow& row, const proto::Command& command
     // A client takes its presence key only from the result of a change that has succeeded.
     is_changed |= apply_list_change(account, change) && raise_account_offset(account);
     has_grant |= !had_access && account.grants_access(target);
+    if (has_ordered_requests) {
+      inboxes_.apply_list_change(row.user, account, command, change_index++, rules_);
+    }
     if (rules_ >= LogRules::version_0_4 && account.list_version != previous_list_version) {
       effective_changes.push_back(&change);
     } else if (was_excluded && !is_caller_excluded(account, target) && command.has_unix_time()) {
@@ -697,7 +720,8 @@ void ReplicatedState::apply_write(SessionRow& row, const proto::Command& command
     }
   }
   if (!effective_changes.empty()) {
-    inboxes_.record_list_changes(row.user, account, effective_changes, command.unix_time());
+    inboxes_.record_list_changes(row.user, account, effective_changes, command.unix_time(),
+                                 batch_date_);
   }
   // One step for the whole write, which an owner that misses the reply can then follow. Version
   // 0.2, whose commands have no time, took none.
@@ -705,7 +729,8 @@ void ReplicatedState::apply_write(SessionRow& row, const proto::Command& command
     account.advance_presence_key(std::max(account.version_offset, version_offsets_.minimum));
   }
   is_changed |= account.list_version != old_list_version;
-  is_changed |= inboxes_.apply_write(row.user, account, command, rules_);
+  inboxes_.apply_write(row.user, account, command, rules_);
+  is_changed |= get_request_state() != old_request_state;
   if (command.has_update_profile() && account.display_name != command.update_profile()) {
     account.display_name = command.update_profile();
     is_changed = true;

@@ -142,6 +142,8 @@ class ReplicatedState {
   Revision revision_;
   /// Of the batch that is being applied.
   LogRules rules_ = LogRules::latest;
+  /// Of that batch, if its proposer had an exact log clock.
+  std::optional<LogDate> batch_date_;
   AccountStore accounts_;
   SessionTable sessions_;
   InboxStore inboxes_{store_, accounts_, sessions_};

@@ -18,6 +18,8 @@ constexpr crypto::LoginTag derive_login_tag(std::uint64_t owner_id) {
 }
 
 inline constexpr int previous_counter_bit_count = 31 - process_counter_bit_count;
+/// Stands for every higher counter too, so it identifies no session.
+inline constexpr std::uint32_t previous_counter_max = (1U << previous_counter_bit_count) - 1;
 
 /// Everything that a resume reads and writes, in one cache line.
 struct alignas(64) SessionRow {
@@ -75,8 +77,8 @@ struct alignas(64) SessionRow {
   /// Returns whether the current session has directly replaced the one with `session_epoch`.
   bool follows_session(Epoch session_epoch) const {
     return get_login_epoch(session_epoch) + starts_login == get_login_epoch(get_epoch()) &&
-           get_process_counter(session_epoch) % (1U << previous_counter_bit_count) ==
-               previous_counter;
+           get_process_counter(session_epoch) == previous_counter &&
+           previous_counter != previous_counter_max;
   }
 
   crypto::LoginTag get_login_tag() const {

@@ -13,6 +13,10 @@ namespace proto = directory::proto;
 using State = overlay::MissedDial::State;
 
 constexpr std::uint32_t format_version = 1;
+/// While reports are queued. A power loss this soon after a step of the wall clock misdates them.
+constexpr Duration clock_check_interval = 5s;
+/// The stored times are whole seconds.
+constexpr Duration clock_step_min = 2s;
 
 static_assert(to_underlying(MissedCallReason::offline) == proto::CALLEE_OFFLINE &&
               to_underlying(MissedCallReason::busy) == proto::CALLEE_BUSY &&
@@ -46,6 +50,9 @@ void MissedCallReporter::load_queue(TimePoint now) {
           {UserId{report.reporter()},
            {UserId{report.other_user()}, report.is_incoming(), report.is_handled(),
             report.dial_id(), static_cast<MissedCallReason>(report.reason()), now - age}});
+      stored_clock_offset_ = is_same_boot ? (report.unix_time() - report.boot_time()) * 1s
+                                          : context_.observer.read_wall_clock_offset();
+      clock_check_time_ = now;
     }
   }
   schedule_request(now);
@@ -79,6 +86,8 @@ void MissedCallReporter::commit_queue(TimePoint now) {
   if (queue_.empty()) {
     return;
   }
+  stored_clock_offset_ = context_.observer.read_wall_clock_offset();
+  clock_check_time_ = now + clock_check_interval;
   ++open_write_count_;
   context_.state_store.commit_record(now, overlay::StateKey::missed_calls, encode_queue(),
                                      now + command_timeout,
@@ -142,10 +151,24 @@ void MissedCallReporter::schedule_request(TimePoint now) {
   send_time_ = queue_.empty() ? no_deadline : now;
 }
 
-void MissedCallReporter::handle_timeout(TimePoint now) {
-  if (now < poll_timeout()) {
-    return;
+void MissedCallReporter::check_wall_clock(TimePoint now) {
+  clock_check_time_ = queue_.empty() ? no_deadline : now + clock_check_interval;
+  if (std::chrono::abs(context_.observer.read_wall_clock_offset() - stored_clock_offset_) >=
+      clock_step_min) {
+    commit_queue(now);
   }
+}
+
+void MissedCallReporter::handle_timeout(TimePoint now) {
+  if (clock_check_time_ <= now) {
+    check_wall_clock(now);
+  }
+  if (!is_sending_ && send_time_ <= now) {
+    send_reports(now);
+  }
+}
+
+void MissedCallReporter::send_reports(TimePoint now) {
   send_time_ = no_deadline;
   const overlay::SessionInfo* session = session_.get_session();
   proto::SessionRequest request;

@@ -35,7 +35,9 @@ class MissedCallReporter : public DeletionChecker::Owner {
   /// Returns whether the queue is being stored, or a first attempt is open.
   bool is_busy() const { return open_write_count_ > 0 || (is_sending_ && failure_count_ == 0); }
   void handle_timeout(TimePoint now);
-  TimePoint poll_timeout() const { return is_sending_ ? no_deadline : send_time_; }
+  TimePoint poll_timeout() const {
+    return std::min(is_sending_ ? no_deadline : send_time_, clock_check_time_);
+  }
 
  private:
   struct Report {
@@ -46,6 +48,9 @@ class MissedCallReporter : public DeletionChecker::Owner {
   };
 
   Bytes encode_queue() const;
+  /// Stores the queue again after a step of the wall clock.
+  void check_wall_clock(TimePoint now);
+  void send_reports(TimePoint now);
   /// For a removal, whose loss only repeats a report.
   void store_queue();
   void handle_acknowledgement(TimePoint now, const std::vector<Report>& reports);
@@ -55,6 +60,9 @@ class MissedCallReporter : public DeletionChecker::Owner {
   /// The oldest first.
   std::vector<Report> queue_;
   TimePoint send_time_ = no_deadline;
+  TimePoint clock_check_time_ = no_deadline;
+  /// The wall clock's offset by which the stored reports are dated.
+  Duration stored_clock_offset_{};
   std::uint32_t failure_count_ = 0;
   std::uint16_t open_write_count_ = 0;
   bool is_sending_ = false;

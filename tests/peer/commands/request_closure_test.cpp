@@ -49,5 +49,15 @@ TEST_F(RequestClosureTest, SendersPipelinedBlockWithdrawsItsRequest) {
   EXPECT_EQ(count_contact_requests(), 1U);
 }
 
+TEST_F(RequestClosureTest, PipelinedAdditionOfABlockedUserSendsNoRequest) {
+  start_network(4);
+  ASSERT_EQ(run_together(*bob, {{add_contact, "carl"},
+                                {block_user, "ann"},
+                                {add_contact, "ann"},
+                                {unblock_user, "ann"}}),
+            Outcomes(4, ok));
+  EXPECT_EQ(count_contact_requests(), 0U);
+}
+
 }  // namespace
 }  // namespace cedarline::test

@@ -99,6 +99,18 @@ TEST_F(WitnessedRestartTest, ReplacedDeviceReportsSupersededWhileItsSuccessorRun
   EXPECT_EQ(ann->count_events(EventKind::signed_in), 0);
 }
 
+TEST_F(WitnessedRestartTest, OriginalOfAResumedCopyIsNotSuperseded) {
+  WholePeer& copy = add_peer();
+  copy.records = ann->records;
+  copy.identity = {1, 1};
+  restart_peer(copy);
+  ASSERT_TRUE(wait_until_signed_in(copy));
+  kill_replicas();
+  ann->start_process();
+  EXPECT_FALSE(wait_until_signed_in(*ann, presence_lag_max));
+  EXPECT_EQ(ann->count_events(EventKind::superseded), 0);
+}
+
 TEST_F(WitnessedRestartTest, SnapshotFromBeforeTheDevicesOwnLoginIsNotSuperseded) {
   const auto snapshot = ann->records;
   ann->start_process();

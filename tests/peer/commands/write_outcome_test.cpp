@@ -29,6 +29,30 @@ TEST_F(WriteOutcomeTest, PasswordChangeRevokesACopyFromAfterARefusedChange) {
   expect_change_to_revoke_copy(device, password);
 }
 
+TEST_F(WriteOutcomeTest, AppliedWriteIsNotRefusedAfterManyStartsOfAClone) {
+  WholePeer& device = add_user("ann");
+  WholePeer& clone = add_peer();
+  clone.records = device.records;
+  clone.has_route = false;
+  for (int start = 1; start < 1024; ++start) {
+    restart_peer(clone);
+  }
+  network.filter = [&](const Packet& packet) {
+    return packet.destination.address != device.host.address;
+  };
+  const CommandId id = device.submit_command(make_update("Ann"));
+  network.run_for(100ms);
+  clone.has_route = true;
+  for (int start = 0; start < 2; ++start) {
+    restart_peer(clone);
+    ASSERT_TRUE(wait_until_signed_in(clone));
+  }
+  network.filter = nullptr;
+  network.run_for(reply_deadline);
+  ASSERT_EQ(get_account("ann").display_name, "Ann");
+  EXPECT_EQ(get_outcome(device.replies.at(id)), ErrorCode::outcome_unknown);
+}
+
 TEST_F(WriteOutcomeTest, PasswordChangeRevokesACopyFromAfterALostChange) {
   WholePeer& device = add_user("ann");
   cut_off_peer(device);

@@ -136,6 +136,13 @@ TEST_F(MissedCallTest, ReactionConcurrentWithTheCallersHangUpIsNotListed) {
   EXPECT_EQ(count_events(), 0);
 }
 
+TEST_F(MissedCallTest, AnswerThatSignOutFollowsSucceedsAndIsNotListed) {
+  EXPECT_EQ(run_together(*ann, {{.kind = answer, .call_id = ring_ann()}, {sign_out}}),
+            Outcomes(2, ok));
+  network.run_for(15s);
+  EXPECT_EQ(list_calls(&add_user("ann")), Lines{});
+}
+
 TEST_F(MissedCallTest, AnswerThatTheCallerMissesIsNotListed) {
   const CallId call_id = ring_ann();
   cut_off_peer(*bob);
@@ -329,17 +336,36 @@ TEST_F(MissedCallTest, ChangesUnderAFastWallClockHideNoCallAfterItsCorrection) {
 }
 
 // journal/bugs/corrected-wall-clock-drops-missed-calls.md
-TEST_F(MissedCallTest, ExpectedFailureLateReportIsListedAfterTheWallClockIsSetBack) {
-  run_successfully(ann, {block_user, "bob"});
-  cluster.wall_clock_error = 1h;
-  run_successfully(ann, {unblock_user, "bob"});
-  cluster.wall_clock_error = {};
-  cut_off_peer(*bob);
-  ASSERT_EQ(dial(bob, "ann"), ErrorCode::unreachable);
-  network.run_for(3min);
-  network.filter = nullptr;
-  network.run_for(2min);
-  EXPECT_EQ(list_calls(ann), Lines{"bob offline"});
+struct CorrectedClockTest : MissedCallTest {
+  CorrectedClockTest() {
+    run_successfully(ann, {block_user, "bob"});
+    cluster.wall_clock_error = 1h;
+    run_successfully(ann, {unblock_user, "bob"});
+    cluster.wall_clock_error = {};
+  }
+
+  void expect_late_report_to_be_listed() {
+    cut_off_peer(*bob);
+    ASSERT_EQ(dial(bob, "ann"), ErrorCode::unreachable);
+    network.run_for(3min);
+    network.filter = nullptr;
+    network.run_for(2min);
+    EXPECT_EQ(list_calls(ann), Lines{"bob offline"});
+  }
+};
+
+TEST_F(CorrectedClockTest, LateReportIsListedAfterTheWallClockIsSetBack) {
+  expect_late_report_to_be_listed();
+}
+
+// journal/bugs/corrected-wall-clock-drops-missed-calls.md
+TEST_F(CorrectedClockTest, ExpectedFailureLateReportIsListedAfterARebootOfAllHostsToo) {
+  for (std::uint32_t index = 0; index < cluster.replicas.size(); ++index) {
+    cluster.power_off_replica(index);
+  }
+  cluster.restart_replicas();
+  network.run_for(15s);
+  expect_late_report_to_be_listed();
 }
 
 TEST_F(MissedCallTest, InvisibleCalleeGetsTheEventAndSendsTheCallerNothing) {
@@ -422,6 +448,26 @@ TEST_F(MissedCallTest, QueuedReportKeepsItsDateAfterACorrectionOfTheWallClock) {
         get_last_event(ann, EventKind::missed_call).missed_call.time.time_since_epoch().count(),
         dial_time, 2);
   }
+}
+
+TEST_F(MissedCallTest, QueuedReportKeepsItsDateAfterACorrectionAndAPowerLoss) {
+  bob->kill_process();
+  bob->config.boot_clock_id = 1;
+  bob->wall_clock_offset = 1000h;
+  start_peer(bob);
+  cut_off_peer(*bob);
+  const std::int64_t dial_time = cluster.get_unix_time();
+  ASSERT_EQ(dial(bob, "ann"), ErrorCode::unreachable);
+  bob->wall_clock_offset = 1001h;
+  network.run_for(6s);
+  bob->kill_process();
+  bob->config.boot_clock_id = 2;
+  network.filter = nullptr;
+  start_peer(bob);
+  network.run_for(30s);
+  EXPECT_NEAR(
+      get_last_event(ann, EventKind::missed_call).missed_call.time.time_since_epoch().count(),
+      dial_time, 2);
 }
 
 TEST_F(MissedCallTest, RingOutlastsAStepOfTheWallClockOnlyWithANewPermit) {
