@@ -523,6 +523,14 @@ void SignIn::renew_challenge(TimePoint now) {
   send_password_step(now);
 }
 
+// A command follows every login of its own installation, so that needs no order by date. It is the
+// last resort, because the clones of a machine share an installation.
+bool SignIn::try_name_installation() {
+  const bool is_new = progress_->challenge_request.installation_id() == 0;
+  progress_->challenge_request.set_installation_id(progress_->installation_id);
+  return is_new;
+}
+
 void SignIn::send_request(TimePoint now, DirectoryRequest request) {
   request.key = progress_->key;
   if (!progress_->is_resume()) {
@@ -575,7 +583,8 @@ void SignIn::handle_answer(TimePoint now, const DirectoryAnswer& answer) {
              (device_store_.get_record().next_token_nonce != 0 ||
               device_store_.get_record().token_nonce != progress_->token_nonce)) {
     resume_with_next_token(now);
-  } else if (answer.failure->code == ErrorCode::challenge_expired && progress_->challenge) {
+  } else if ((answer.failure->code == ErrorCode::challenge_expired && progress_->challenge) ||
+             (answer.failure->code == ErrorCode::login_order_unknown && try_name_installation())) {
     renew_challenge(now);
   } else if (answer.failure->code == ErrorCode::unavailable &&
              answer.failure->retry_after > Duration{}) {
@@ -633,8 +642,10 @@ std::optional<ErrorCode> SignIn::accept_challenge(TimePoint now, const Directory
   next_request.set_date_error_ms(date_error_ms);
   const std::uint32_t error_max_ms = progress_->challenge->date_error_max_ms();
   const bool is_order_unknown = error_max_ms != 0 && date_error_ms > error_max_ms;
-  if ((is_order_unknown || (is_first_date && transit_time > date_error_target)) &&
-      !std::exchange(progress_->has_narrowed_date, true)) {
+  const bool names_installation = is_order_unknown && try_name_installation();
+  if (((is_order_unknown || (is_first_date && transit_time > date_error_target)) &&
+       !std::exchange(progress_->has_narrowed_date, true)) ||
+      names_installation) {
     renew_challenge(now);
   } else if (is_order_unknown) {
     return ErrorCode::login_order_unknown;

@@ -234,6 +234,8 @@ class SignIn {
   /// Sets the fields that all requests of the open attempt share.
   void send_request(TimePoint now, DirectoryRequest request);
   void renew_challenge(TimePoint now);
+  /// Returns false if the requests for a challenge name the installation already.
+  bool try_name_installation();
 
   void handle_answer(TimePoint now, const DirectoryAnswer& answer);
   void handle_token_reply(TimePoint now, const DirectoryAnswer& answer);

@@ -127,6 +127,28 @@ TEST_P(LoginOrderTest, OlderLoginThatWasCutOffAcrossRebootOfAllHostsLoses) {
   expect_newer_login_wins();
 }
 
+TEST_F(LoginOrderTest, LoginDuringRebootOfAllHostsFollowsOneOfItsOwnDevice) {
+  ASSERT_FALSE(newer.run_command(sign_in).error);
+  power_off_replicas(3);
+  newer.start_command({CommandKind::sign_out});
+  network.run_for(reply_deadline);
+  newer.start_command(sign_in);
+  network.run_for(45s);
+  cluster.restart_replicas();
+  EXPECT_TRUE(newer.wait_until_signed_in(90s));
+}
+
+// journal/bugs/K4.md
+TEST_F(LoginOrderTest, ExpectedFailureLoginDuringRebootOfAllHostsWinsOverARunningDevice) {
+  ASSERT_FALSE(older.run_command(sign_in).error);
+  power_off_replicas(3);
+  network.run_for(5s);
+  newer.start_command(sign_in);
+  network.run_for(45s);
+  cluster.restart_replicas();
+  expect_newer_login_wins();
+}
+
 TEST_P(LoginOrderTest, LoginDuringRebootOfAllHostsWinsOverOneLongBeforeIt) {
   ASSERT_FALSE(older.run_command(sign_in).error);
   network.run_for(50s);
