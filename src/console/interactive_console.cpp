@@ -89,7 +89,8 @@ class InteractiveConsole {
   }
 
   void run_command(const std::string& name, const std::string& argument) {
-    const bool is_pipelined = input_.get_line_offset() < pipelined_size_;
+    // A script reads no reply, however late it writes its next line.
+    const bool is_pipelined = !input_.is_terminal() || input_.get_line_offset() < pipelined_size_;
     Result<Command> command = read_command(input_, name, argument, latest_call_);
     if (command) {
       command->is_pipelined = is_pipelined;
@@ -216,7 +217,10 @@ class InteractiveConsole {
       print_line(api::format_text_reply(CommandKind::call, reply));
       completion->set_value();
     });
-    if (!is_cancellable) {
+    if (is_cancellable) {
+      // An immediate refusal precedes this reply, so the next line refers to the right call.
+      client_.execute_command({CommandKind::get_status});
+    } else {
       wait_for_dial();
     }
   }

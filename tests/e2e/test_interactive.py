@@ -88,3 +88,19 @@ def test_token_is_not_cut_at_the_terminals_line_limit(network: Network) -> None:
     for backspace_count, expected in ((0, "has 8193 bytes"), (1, "invalid_token")):
         terminal.type_line("sign_in ann --token", "Enter token: ")
         terminal.type_line(8193 * "a" + backspace_count * "\x7f", expected)
+
+
+def test_hang_up_that_follows_a_refused_dial_ends_the_live_call(network: Network) -> None:
+    bob = network.start_user("bob")
+    terminal = Terminal(network)
+    terminal.type_line("create_account ann", "Enter password: ")
+    terminal.type_line(PASSWORD, "Repeat password: ")
+    terminal.type_line(PASSWORD, "Account created")
+    terminal.type_line("sign_in ann", "Enter password: ")
+    terminal.type_line(PASSWORD, "Signed in as ann")
+    for _ in range(3):
+        bob.run_command("call", user="ann")
+        terminal.wait_for_text("bob is calling")
+        terminal.type_line("answer", "Connected to bob")
+        terminal.type_line("call carl\nhang_up", "Call ended")
+        bob.wait_for_event("call_ended")

@@ -46,6 +46,21 @@ def test_commands_after_a_refused_sign_in_spare_the_previous_user(network: Netwo
     assert not failed_cases
 
 
+def test_line_that_a_script_writes_after_the_refusal_spares_the_previous_user(
+        network: Network) -> None:
+    network.start_user("ann").stop_process()
+    with subprocess.Popen(["timeout", str(2 * DEFAULT_TIMEOUT),
+                           *make_peer_command(network.network_file, network.directory / "ann")],
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as script:
+        assert script.stdin and script.stdout
+        assert any("Signed in as ann" in line for line in script.stdout)
+        script.stdin.write("sign_in bob\npassword\nget_status\n")
+        script.stdin.flush()
+        assert any("signed in as ann" in line for line in script.stdout)
+        script.communicate("update_profile Bob\n", timeout=DEFAULT_TIMEOUT)
+    assert network.start_peer("ann").run_command("get_profile")["display_name"] == ""
+
+
 def test_text_that_is_pasted_into_a_terminal_spares_the_previous_user(network: Network) -> None:
     network.start_user("ann").stop_process()
     master, terminal = os.openpty()
