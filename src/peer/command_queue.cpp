@@ -84,6 +84,10 @@ void CommandQueue::add_command(TimePoint now, CommandId id, Command command,
               try_mute_waiting_call(state_.get_mutable().waiting, command))) {
     context_.observer.handle_reply(id, {});
   } else if (is_immediate(command.kind)) {
+    if (command.kind == answer) {
+      // Its reply waits for a permit, and a later sign_out for that reply.
+      add_open_command(id, command);
+    }
     owner_.start_command(now, id, std::move(command), now - arrival_time);
   } else if (state_->waiting.size() >= waiting_commands_max && !is_session_change(command.kind)) {
     context_.fail_command(id, make_queue_full_error().value());
@@ -135,6 +139,12 @@ void CommandQueue::handle_event(const Event& event) {
 
 void CommandQueue::schedule_update() {
   timeout_ = state_->waiting.empty() ? no_deadline : state_->waiting.front().arrival_time;
+}
+
+void CommandQueue::add_open_command(CommandId id, const Command& command) {
+  State& state = state_.get_mutable();
+  state.open.emplace(id, OpenCommand{command.kind, command.user});
+  ++state.open_counts.at(to_underlying(command.kind));
 }
 
 bool CommandQueue::has_open_command(CommandKind kind) const {
@@ -241,9 +251,7 @@ void CommandQueue::start_command(TimePoint now, WaitingCommand entry) {
     owner_.cancel_dial(now);
     is_refusal_final_ = false;
   }
-  State& state = state_.get_mutable();
-  state.open.emplace(entry.id, OpenCommand{kind, entry.command.user});
-  ++state.open_counts.at(to_underlying(kind));
+  add_open_command(entry.id, entry.command);
   session_.set_dialling(has_open_command(call));
   owner_.start_command(now, entry.id, std::move(entry.command), now - entry.arrival_time);
   if (is_session_change(kind)) {

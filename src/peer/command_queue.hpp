@@ -62,6 +62,7 @@ class CommandQueue {
 
   /// Returns whether a waiting call had `call_id`.
   bool try_cancel_call(CallId call_id);
+  void add_open_command(CommandId id, const Command& command);
   bool has_open_command(CommandKind kind) const;
   bool has_conflict(const Command& command) const;
   bool is_waiting_for_sign_in(CommandKind kind) const;

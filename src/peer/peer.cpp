@@ -130,6 +130,10 @@ struct Peer::Components final : overlay::Listener,
   }
 
   void handle_reply(CommandId id, const Reply& reply) override {
+    if (running_control == id) {
+      deliver_reply(id, reply);
+      return;
+    }
     // A command that has waited for a retry of the sign-in may be due before that attempt is. That
     // includes a later sign_in: only its success has writes of its own.
     if (!open_sign_in || (open_sign_in == id && reply.error)) {
@@ -145,6 +149,9 @@ struct Peer::Components final : overlay::Listener,
   void handle_event(const Event& event) override {
     if (event.kind == EventKind::signed_in && !session.get_session()->is_resumed) {
       output.start_buffering();
+    } else if (event.kind == EventKind::ringing) {
+      // The caller does not wait for this device's disk, and the ring must follow `signed_in`.
+      output.flush_output();
     }
     if (output.is_buffering()) {
       output.add_delivery([this, event] { deliver_event(event); });
@@ -303,6 +310,8 @@ struct Peer::Components final : overlay::Listener,
   CommandQueue commands;
   OutputBuffer output;
   std::optional<CommandId> open_sign_in;
+  /// The call control that start_command is running. Its reply waits for no earlier one.
+  std::optional<CommandId> running_control;
   struct OpenDeletion {
     CommandId id;
     TimePoint start_time;
@@ -347,7 +356,9 @@ void Peer::Components::start_command(TimePoint now, CommandId id, Command comman
       inbox.handle_command(now, id, command);
       break;
     case api::Handler::calls:
+      running_control = command.kind != CommandKind::call ? std::optional(id) : std::nullopt;
       calls.handle_command(now, id, command);
+      running_control.reset();
       break;
     case api::Handler::status:
       break;

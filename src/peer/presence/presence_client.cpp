@@ -116,8 +116,8 @@ void PresenceClient::choose_session_presence(TimePoint now, const overlay::Sessi
   }
   const Presence presence =
       command_presence.value_or(is_device_choice_kept ? device_presence : account_presence);
-  // A repeated `invisible` needs its new epoch, to outdate other devices' choices. A visible value
-  // would cost most logins a write, and may be only a copy of the account's.
+  // A repeated choice needs its new epoch, to outdate other devices' choices. A visible value of
+  // the device may be only a copy of the account's.
   const bool is_repeated_invisibility = presence == Presence::invisible &&
                                         (command_presence || device_epoch > session.presence_epoch);
   if (presence != device_presence ||
@@ -126,7 +126,8 @@ void PresenceClient::choose_session_presence(TimePoint now, const overlay::Sessi
   }
   // A restored session may have queued the choice of a rolled-back device.
   const bool is_queued_choice_outdated = session.is_resumed && presence != device_presence;
-  if (presence != account_presence || is_repeated_invisibility || is_queued_choice_outdated) {
+  if (presence != account_presence || command_presence || is_repeated_invisibility ||
+      is_queued_choice_outdated) {
     directory_.store_presence(now, presence, get_invisibility_version());
   }
 }

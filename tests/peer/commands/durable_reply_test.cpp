@@ -95,5 +95,20 @@ TEST_F(DurableReplyTest, BlockOnAFullDiskIsAcknowledgedAndHolds) {
   EXPECT_EQ(ann->count_events(EventKind::ringing), 0);
 }
 
+TEST_F(DurableReplyTest, WritesOfASignInDelayNeitherARingNorACallControl) {
+  WholePeer& device = add_slow_device(1400ms);
+  const CommandId sign_in_id = device.submit_command(make_sign_in("ann"));
+  ASSERT_TRUE(wait_until_signed_in(device));
+  const CommandId control_id = device.submit_command({.kind = hang_up, .call_id = CallId{7}});
+  EXPECT_TRUE(device.replies.contains(control_id));
+  ASSERT_FALSE(device.replies.contains(sign_in_id));
+  const TimePoint grant_time = network.now;
+  network.run_for(200ms);
+  ASSERT_EQ(get_outcome(bob->run_command({call, "ann"})), ok);
+  ASSERT_LT(network.now, grant_time + device.write_duration);
+  EXPECT_EQ(device.count_events(EventKind::signed_in), 1);
+  EXPECT_EQ(device.count_events(EventKind::ringing), 1);
+}
+
 }  // namespace
 }  // namespace cedarline::test

@@ -92,6 +92,20 @@ TEST_F(RepeatedChoiceTest, PresenceOfASignInOverridesAnOlderChoice) {
   EXPECT_EQ(sign_in_on_laptop(), Presence::invisible);
 }
 
+TEST_F(RepeatedChoiceTest, VisiblePresenceOfASignInOverridesAnOlderChoice) {
+  run_successfully(*ann, make_sign_in("ann"));
+  run_successfully(*ann, make_choice(Presence::away));
+  network.run_for(2s);
+  ASSERT_EQ(sign_in_on_laptop(), Presence::away);
+  laptop->has_route = false;
+  run_successfully(*laptop, make_choice(Presence::busy));
+  laptop->kill_process();
+  Command command = make_sign_in("ann");
+  command.initial_presence = Presence::away;
+  run_successfully(*ann, command);
+  EXPECT_EQ(sign_in_on_laptop(), Presence::away);
+}
+
 TEST_F(RepeatedChoiceTest, ChoiceWithoutARouteIsStoredAfterARestart) {
   run_successfully(*ann, make_sign_in("ann"));
   ann->has_route = false;
