@@ -1,6 +1,6 @@
 # After a new NAT port or a restart in a call, a phone could not be called
 
-**Found by** a model, with the check of baresip behind a NAT.
+**Found by** a model, with [the check of baresip behind a NAT](../results/baresip-behind-nat.md).
 
 | Step | It showed as | Cause | Fix |
 |---|---|---|---|

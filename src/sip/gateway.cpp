@@ -33,8 +33,9 @@ class Gateway {
         stack_(config.listen_address, std::bind_front(&Gateway::handle_request, this),
                std::bind_front(&Gateway::is_trunk_source, this)),
         media_pool_(config),
-        resources_{config, stack_, media_pool_, sign_in_slots_,
-                   std::bind_front(&Gateway::has_capacity, this)} {
+        registrations_(config.state_directory),
+        resources_{config,         stack_,         media_pool_,
+                   registrations_, sign_in_slots_, std::bind_front(&Gateway::has_capacity, this)} {
     for (const UserAgentConfig& user_agent : config.user_agents) {
       first_line_indices_.push_back(lines_.size());
       for (const LineConfig& line : user_agent.lines) {
@@ -194,6 +195,7 @@ class Gateway {
   bool is_shutting_down_ = false;
   SipStack stack_;
   MediaPool media_pool_;
+  RegistrationStore registrations_;
   const Line::Resources resources_;
   std::vector<std::unique_ptr<Line>> lines_;
   /// For each phone and trunk.

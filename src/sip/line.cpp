@@ -14,7 +14,7 @@ constexpr Duration keepalive_interval = 20s;
 constexpr const char* superseded_phrase = "Account Signed In Elsewhere";
 
 std::chrono::seconds get_requested_lifetime(const sip_contact_t& contact, const sip_t& request) {
-  const sip_time_t max = Line::registration_lifetime_max.count();
+  const sip_time_t max = RegistrationStore::lifetime_max.count();
   return std::chrono::seconds(
       std::min(max, sip_contact_expires(&contact, request.sip_expires, nullptr, max, sip_now())));
 }
@@ -25,6 +25,9 @@ Line::Line(const Resources& resources, const UserAgentConfig& user_agent, const 
     : resources_(resources),
       user_agent_(user_agent),
       config_(config),
+      registration_(user_agent.trunk_address ? std::nullopt
+                                             : resources.registrations.load_registration(
+                                                   runtime::read_boot_clock(), user_agent)),
       session_(resources.config, config.account, resources.stack, resources.sign_in_slots,
                {.handle_state_change = [this] { handle_tick(runtime::read_boot_clock()); },
                 .handle_event = [this](const Event& event) { handle_event(event); }}) {}
@@ -66,7 +69,7 @@ void Line::handle_register(Message request) {
     bridges_.back()->handle_possible_restart(now);
   }
   if (addition || is_removed) {
-    registration_ = addition;
+    set_registration(addition);
   }
   if (!pending_register_) {
     register_deadline_ = now + Bridge::sign_in_timeout;
@@ -98,9 +101,17 @@ void Line::complete_registration(TimePoint now) {
   }
 }
 
+void Line::set_registration(const std::optional<Registration>& registration) {
+  registration_ = registration;
+  resources_.registrations.store_registration(runtime::read_boot_clock(), user_agent_,
+                                              registration);
+}
+
 void Line::move_registration(const Address& old_source, const Address& new_source) {
-  if (registration_ && registration_->source == old_source) {
-    registration_->source = new_source;
+  if (registration_ && registration_->source == old_source && new_source != old_source) {
+    Registration moved = *registration_;
+    moved.source = new_source;
+    set_registration(moved);
   }
 }
 
@@ -110,7 +121,7 @@ void Line::handle_invite(Message request, const std::string& callee) {
   if (const sip_contact_t* contact = sip_object(request.get())->sip_contact;
       registration_ && contact != nullptr &&
       registration_->contact == url_as_string(msg_home(request.get()), contact->m_url)) {
-    registration_->source = remote_address;
+    move_registration(registration_->source, remote_address);
   }
   const auto refuse_call = [&](int status, const char* phrase) {
     nta_incoming_treply(resources_.stack.create_transaction(std::move(request), nullptr).get(),

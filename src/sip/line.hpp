@@ -1,6 +1,7 @@
 #pragma once
 
 #include "sip/bridge.hpp"
+#include "sip/registration_store.hpp"
 
 namespace cedarline::sip {
 
@@ -8,8 +9,6 @@ namespace cedarline::sip {
 /// lines are always signed in, and a phone's while it is registered or in a call.
 class Line {
  public:
-  /// Bounds how long a restart hides the phones.
-  static constexpr std::chrono::seconds registration_lifetime_max = 120s;
   /// Ended calls whose last SIP transaction is still open.
   static constexpr std::size_t closing_bridge_count_max = 4;
 
@@ -18,6 +17,7 @@ class Line {
     const GatewayConfig& config;
     SipStack& stack;
     MediaPool& media_pool;
+    RegistrationStore& registrations;
     Session::SignInSlots& sign_in_slots;
     /// Whether the gateway may take another call.
     std::function<bool()> has_capacity;
@@ -38,18 +38,10 @@ class Line {
   bool is_callable() { return session_.get_state() == Session::State::callable; }
 
  private:
-  struct Registration {
-    std::string contact;
-    /// A phone keeps it until it restarts (RFC 3261, section 10.2).
-    std::string call_id;
-    Address source;
-    TimePoint expiry_time;
-    TimePoint keepalive_time;
-  };
-
   void handle_event(const Event& event);
   void handle_ring(const Event& ring);
   void complete_registration(TimePoint now);
+  void set_registration(const std::optional<Registration>& registration);
   void move_registration(const Address& old_source, const Address& new_source);
   /// Returns null if the gateway is at one of its limits.
   Bridge* open_bridge(const Address& remote_address);

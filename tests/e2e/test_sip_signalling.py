@@ -10,7 +10,7 @@ import pytest
 
 from driver import DEFAULT_TIMEOUT, Network, wait_until
 from sip import (SIP_PASSWORD, Gateway, SipMessage, UserAgent, compute_md5, create_accounts,
-                 format_line, format_phone)
+                 format_line, format_phone, receive_datagrams)
 from test_sip_gateway import answer_dial, register_phone, start_callee
 
 
@@ -129,6 +129,25 @@ def test_registration_follows_a_phone_that_dials_from_a_new_port(network: Networ
     assert phone.get_dial_status("nobody") == 404
     bob.run_command("call", user="ann")
     phone.wait_for_message("INVITE")
+
+
+def test_registration_outlasts_a_restart_of_the_gateway(network: Network) -> None:
+    gateway = Gateway(network, format_phone("ann"))
+    bob = start_callee(network, "bob")
+    phone = register_phone(network, "ann")
+    gateway.stop_process()
+    gateway.start_process()
+    wait_until(lambda: bob.try_command("call", user="ann")["ok"])
+    phone.respond(phone.wait_for_message("INVITE"), 603)
+    # A restored registration gets a keepalive at once.
+    for lifetime, password in ((0, SIP_PASSWORD), (60, "a new password")):
+        assert phone.register(Expires=str(lifetime)).status == 200
+        gateway.stop_process()
+        list(receive_datagrams(phone.socket, 0.1))
+        gateway.config_file.write_text(
+            gateway.config_file.read_text().replace(SIP_PASSWORD, password))
+        gateway.start_process()
+        assert not list(receive_datagrams(phone.socket, 0.5))
 
 
 def test_call_to_a_dead_phone_is_missed_as_offline(network: Network) -> None:
