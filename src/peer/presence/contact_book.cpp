@@ -95,9 +95,13 @@ void ContactBook::update_contact(const ContactTable::Header& header, UserId user
 }
 
 void ContactBook::add_unconfirmed_change(CommandKind kind, UserId user) {
-  if (!has_unconfirmed_change(kind, user)) {
+  // A repetition may have raised the list version again. A read of the lists soon clears them all.
+  constexpr std::size_t repeated_changes_max = 256;
+  if (get_contacts().get_unconfirmed_changes().size() < repeated_changes_max ||
+      !has_unconfirmed_change(kind, user)) {
+    const ContactTable::UnconfirmedChange change{user, kind};
     contacts_ = std::make_shared<const ContactTable>(
-        contacts_->copy_with_unconfirmed_changes(kind, {&user, 1}));
+        contacts_->copy_with_unconfirmed_changes({&change, 1}));
   }
 }
 

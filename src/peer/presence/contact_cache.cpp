@@ -23,23 +23,31 @@ void ContactCache::reply_once_stored(TimePoint now, Acknowledgement acknowledgem
   schedule_immediate_store(now);
 }
 
-void ContactCache::open_revocation(TimePoint now, CommandKind kind, UserId user,
-                                   std::function<void(TimePoint now)> release) {
-  open_revocations_.get_mutable().select_users(kind).push_back(user);
+void ContactCache::close_change(TimePoint now, CommandKind kind, UserId user) {
+  if (are_open_changes_witnessed()) {
+    schedule_store(now);
+  }
+  auto& changes = open_changes_.get_mutable();
+  changes.erase(std::ranges::find(changes, ContactTable::UnconfirmedChange{user, kind}));
+  open_changes_.reset_if_empty();
+  open_revocation_count_ -= is_revocation(kind) ? 1 : 0;
+}
+
+// They hear of the version after each revocation, and their tables have that of a user with a
+// block.
+bool ContactCache::are_open_changes_witnessed() const {
+  return open_revocation_count_ > 0 || (!open_changes_->empty() && book_.has_block_list() &&
+                                        !book_.get_table()->get_blocked_users()->empty());
+}
+
+void ContactCache::store_open_changes(TimePoint now, std::function<void(TimePoint now)> release) {
   waiting_.get_mutable().release = std::move(release);
   schedule_immediate_store(now);
 }
 
-void ContactCache::close_revocation(TimePoint now, CommandKind kind, UserId user) {
-  std::vector<UserId>& users = open_revocations_.get_mutable().select_users(kind);
-  users.erase(std::ranges::find(users, user));
-  open_revocations_.reset_if_empty();
-  schedule_store(now);
-}
-
 void ContactCache::set_blocks_outdated(TimePoint now, bool is_outdated) {
   are_blocks_outdated_ = is_outdated;
-  if (is_outdated || !open_revocations_->empty()) {
+  if (is_outdated || are_open_changes_witnessed()) {
     schedule_immediate_store(now);
   }
 }
@@ -57,14 +65,10 @@ std::shared_ptr<const ContactTable> ContactCache::build_stored_table() const {
     return std::make_shared<const ContactTable>(
         table.copy_with_blocked_users(table.get_header(), {}));
   }
-  return open_revocations_->empty() || is_awaiting_grant_
+  return !are_open_changes_witnessed() || is_awaiting_grant_
              ? book_.get_table()
              : std::make_shared<const ContactTable>(
-                   table
-                       .copy_with_unconfirmed_changes(CommandKind::block_user,
-                                                      open_revocations_->blocks)
-                       .copy_with_unconfirmed_changes(CommandKind::remove_contact,
-                                                      open_revocations_->removals));
+                   table.copy_with_unconfirmed_changes(*open_changes_));
 }
 
 void ContactCache::commit_lists(TimePoint now, TimePoint deadline,

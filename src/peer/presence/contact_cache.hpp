@@ -4,6 +4,10 @@
 
 namespace cedarline::presence {
 
+inline bool is_revocation(CommandKind kind) {
+  return kind == CommandKind::block_user || kind == CommandKind::remove_contact;
+}
+
 /// Writes the contact book to the state directory. The stored copy holds every change that has been
 /// acknowledged to the user, or is erased; on a disk that allows neither, it may lack a change
 /// other than a revocation. It holds a revocation (a block or a removal) from before that is sent,
@@ -27,18 +31,22 @@ class ContactCache {
   /// stored copy can be neither replaced nor erased in time, a revocation gets outcome_unknown.
   void reply_once_stored(TimePoint now, Acknowledgement acknowledgement,
                          TimePoint command_deadline);
-  /// Stores the revocation of `user` as unconfirmed, and then calls `release`: within a second,
-  /// even if the disk fails. The last `release` of one write stands for the earlier ones.
-  void open_revocation(TimePoint now, CommandKind kind, UserId user,
-                       std::function<void(TimePoint now)> release);
-  /// Call once for each open_revocation, when its outcome is known or its command has failed.
-  void close_revocation(TimePoint now, CommandKind kind, UserId user);
-  bool is_block_open(UserId user) const {
-    return std::ranges::count(open_revocations_->blocks, user) > 0;
+  /// Call before a list change is sent.
+  void open_change(CommandKind kind, UserId user) {
+    open_changes_.get_mutable().push_back({user, kind});
+    open_revocation_count_ += is_revocation(kind) ? 1 : 0;
   }
-  bool is_removal_open(UserId user) const {
-    return std::ranges::count(open_revocations_->removals, user) > 0;
-  }
+  /// Call once for each open_change, when its outcome is known or its command has failed.
+  void close_change(TimePoint now, CommandKind kind, UserId user);
+  /// Returns whether the witnesses may hear of a list version that the open changes raise. A
+  /// restarted device states its stored version plus its unconfirmed changes, and is refused if
+  /// that is lower.
+  bool are_open_changes_witnessed() const;
+  /// Stores the open changes as unconfirmed, and then calls `release`: within a second, even if
+  /// the disk fails. The last `release` of one write stands for the earlier ones.
+  void store_open_changes(TimePoint now, std::function<void(TimePoint now)> release);
+  bool is_block_open(UserId user) const { return is_open({user, CommandKind::block_user}); }
+  bool is_removal_open(UserId user) const { return is_open({user, CommandKind::remove_contact}); }
   /// While the directory has shown the lists to be outdated, they are stored without the blocks.
   void set_blocks_outdated(TimePoint now, bool is_outdated);
   /// Before its grant a session sends no revocation, so none is stored. After a restart it would
@@ -61,16 +69,9 @@ class ContactCache {
     std::function<void(TimePoint now)> callback;
   };
 
-  struct OpenRevocations {
-    std::vector<UserId> blocks;
-    std::vector<UserId> removals;
-
-    std::vector<UserId>& select_users(CommandKind kind) {
-      return kind == CommandKind::block_user ? blocks : removals;
-    }
-    bool empty() const { return blocks.empty() && removals.empty(); }
-  };
-
+  bool is_open(const ContactTable::UnconfirmedChange& change) const {
+    return std::ranges::count(*open_changes_, change) > 0;
+  }
   std::shared_ptr<const ContactTable> build_stored_table() const;
 
   void handle_failure(TimePoint now, const WaitingCommands& commands);
@@ -80,8 +81,9 @@ class ContactCache {
   overlay::Context& context_;
   const ContactBook& book_;
   Lazy<WaitingCommands> waiting_;
-  Lazy<OpenRevocations> open_revocations_;
+  Lazy<std::vector<ContactTable::UnconfirmedChange>> open_changes_;
   TimePoint store_time_ = no_deadline;
+  std::uint32_t open_revocation_count_ = 0;
   bool are_blocks_outdated_ = false;
   bool is_awaiting_grant_ = false;
 };

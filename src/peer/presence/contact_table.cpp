@@ -175,12 +175,11 @@ ContactTable ContactTable::copy_with_blocked_users(const Header& header,
   return table;
 }
 
-ContactTable ContactTable::copy_with_unconfirmed_changes(CommandKind kind,
-                                                         std::span<const UserId> users) const {
+ContactTable ContactTable::copy_with_unconfirmed_changes(
+    std::span<const UnconfirmedChange> changes) const {
   ContactTable table = *this;
-  for (const UserId user : users) {
-    table.unconfirmed_changes_.push_back({user, kind});
-  }
+  table.unconfirmed_changes_.insert(table.unconfirmed_changes_.end(), changes.begin(),
+                                    changes.end());
   return table;
 }
 

@@ -57,7 +57,7 @@ class ContactTable final : public overlay::EncodableRecord {
                                  const std::optional<overlay::ContactEntry>& contact) const;
   ContactTable copy_with_blocked_users(const Header& header, BlockList blocked_users) const;
   /// Every copy keeps the change. Only a table that is built from the directory's lists lacks it.
-  ContactTable copy_with_unconfirmed_changes(CommandKind kind, std::span<const UserId> users) const;
+  ContactTable copy_with_unconfirmed_changes(std::span<const UnconfirmedChange> changes) const;
 
  private:
   struct Entry {

@@ -40,10 +40,6 @@ CallPolicy to_call_policy(bool blocks_strangers) {
   return blocks_strangers ? CallPolicy::contacts : CallPolicy::anyone;
 }
 
-bool is_revocation(CommandKind kind) {
-  return kind == CommandKind::block_user || kind == CommandKind::remove_contact;
-}
-
 }  // namespace
 
 struct ListSynchronizer::CachedList {
@@ -279,18 +275,16 @@ void ListSynchronizer::send_list_reply(CommandId id,
 void ListSynchronizer::change_list(TimePoint now, CommandId id, CommandKind kind,
                                    const std::string& user_name) {
   ++open_change_count_;
-  if (is_revocation(kind)) {
-    cache_.open_revocation(now, kind, crypto::derive_user_id(user_name),
-                           directory_.hold_requests());
+  cache_.open_change(kind, crypto::derive_user_id(user_name));
+  if (cache_.are_open_changes_witnessed()) {
+    cache_.store_open_changes(now, directory_.hold_requests());
   }
   directory_.change_list(
       now, kind, user_name,
       [this, id, kind, user_name, deadline = context_.get_command_deadline(now),
        generation = generation_](TimePoint time, const Result<overlay::ListChangeResult>& result) {
         --open_change_count_;
-        if (is_revocation(kind)) {
-          cache_.close_revocation(time, kind, crypto::derive_user_id(user_name));
-        }
+        cache_.close_change(time, kind, crypto::derive_user_id(user_name));
         if (result) {
           if (generation == generation_) {
             handle_change_result(time, kind, user_name, *result);

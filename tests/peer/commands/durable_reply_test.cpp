@@ -95,6 +95,32 @@ TEST_F(DurableReplyTest, BlockOnAFullDiskIsAcknowledgedAndHolds) {
   EXPECT_EQ(ann->count_events(EventKind::ringing), 0);
 }
 
+struct InterruptedChangesTest : DurableReplyTest, testing::WithParamInterface<int> {};
+
+TEST_P(InterruptedChangesTest, DeviceThatIsKilledBeforeTheRepliesRingsInAnOutage) {
+  const std::vector<std::vector<Command>> scripts{
+      {{remove_contact, "carl"}, {add_contact, "dora"}},
+      {{block_user, "dora"}, {unblock_user, "dora"}, {block_user, "dora"}},
+      {{add_contact, "dora"}, {remove_contact, "carl"}}};
+  const std::vector<Command>& commands = scripts.at(GetParam());
+  ASSERT_EQ(get_outcome(ann->run_command({add_contact, "carl"})), ok);
+  network.run_for(5s);
+  const std::uint32_t old_version = get_account("ann").list_version;
+  ann->write_duration = 100ms;
+  for (const Command& command : commands) {
+    ann->submit_command(command);
+    network.run_for(GetParam() == 2 ? 0ms : 10ms);
+  }
+  ASSERT_TRUE(network.run_until(
+      [&] { return get_account("ann").list_version == old_version + commands.size(); }, 1s));
+  ann->kill_process();
+  network.run_for(30s);
+  restart_in_outage(*ann);
+  EXPECT_EQ(get_outcome(bob->run_command({call, "ann"})), ok);
+}
+
+INSTANTIATE_TEST_SUITE_P(Scripts, InterruptedChangesTest, testing::Range(0, 3));
+
 TEST_F(DurableReplyTest, WritesOfASignInDelayNeitherARingNorACallControl) {
   WholePeer& device = add_slow_device(1400ms);
   const CommandId sign_in_id = device.submit_command(make_sign_in("ann"));
