@@ -218,8 +218,13 @@ class InteractiveConsole {
       completion->set_value();
     });
     if (is_cancellable) {
-      // An immediate refusal precedes this reply, so the next line refers to the right call.
-      client_.execute_command({CommandKind::get_status});
+      // The handler of an immediate refusal precedes this one, so the next line refers to the right
+      // call.
+      const auto barrier = std::make_shared<std::promise<void>>();
+      const std::future<void> has_passed = barrier->get_future();
+      client_.submit_command({CommandKind::get_status},
+                             [barrier](const Reply& /*reply*/) { barrier->set_value(); });
+      has_passed.wait();
     } else {
       wait_for_dial();
     }
