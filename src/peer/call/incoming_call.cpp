@@ -350,7 +350,7 @@ void IncomingCall::handle_ring_end(TimePoint now, EndCause cause, CallEndReason 
   if (has_reported_answer_) {
     return;
   }
-  if (is_connected || ring_end_cause_ == call::EndState::HUNG_UP ||
+  if (is_connected || answer_command_ || ring_end_cause_ == call::EndState::HUNG_UP ||
       cause == call::EndState::REJECTED) {
     report_dial(now, caller_key_, std::nullopt);
   } else if (cause == call::EndState::BUSY) {

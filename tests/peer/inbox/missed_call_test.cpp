@@ -136,6 +136,15 @@ TEST_F(MissedCallTest, ReactionConcurrentWithTheCallersHangUpIsNotListed) {
   EXPECT_EQ(count_events(), 0);
 }
 
+TEST_F(MissedCallTest, AnswerThatTheCallersHangUpOvertakesIsNotListed) {
+  const CallId call_id = ring_ann();
+  bob->submit_command({.kind = hang_up, .call_id = call_id});
+  ASSERT_EQ(get_outcome(ann->run_command({.kind = answer, .call_id = call_id})),
+            ErrorCode::unknown_call);
+  network.run_for(15s);
+  EXPECT_EQ(list_calls(ann), Lines{});
+}
+
 TEST_F(MissedCallTest, AnswerThatSignOutFollowsSucceedsAndIsNotListed) {
   EXPECT_EQ(run_together(*ann, {{.kind = answer, .call_id = ring_ann()}, {sign_out}}),
             Outcomes(2, ok));
