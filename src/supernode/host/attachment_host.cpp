@@ -376,6 +376,9 @@ void AttachmentHost::pause_rebalancing(TimePoint now) {
 }
 
 std::optional<Address> AttachmentHost::select_rebalance_target(TimePoint now) {
+  if (!redirection_targets_.empty()) {
+    return redirection_targets_[context_.random.draw_below(redirection_targets_.size())];
+  }
   if (get_slot_load() <= mean_slot_load_ + rebalance_margin || now < rebalance_start_time_ ||
       !rebalance_limiter_.try_consume(now, rebalance_rate)) {
     return std::nullopt;

@@ -90,6 +90,12 @@ class AttachmentHost final : public overlay::SupernodeHost {
     return now < parameters_.replacement_end_time;
   }
   std::optional<Address> select_other_relay() override;
+  std::vector<Address> list_other_attachments() const override {
+    return clients_.list_other_attachments();
+  }
+  void set_redirection_targets(std::vector<Address> supernodes) override {
+    redirection_targets_ = std::move(supernodes);
+  }
   std::uint32_t get_supernode_count() const override;
   TimePoint get_supernode_count_time() const override { return supernode_count_time_; }
   bool is_directory_silent() const override { return is_directory_silent_; }
@@ -146,6 +152,7 @@ class AttachmentHost final : public overlay::SupernodeHost {
   absl::btree_map<UserId, TimePoint> mapping_tests_;
   /// The port outlives this object, so callbacks hold it weakly.
   std::shared_ptr<AttachmentHost*> self_ = std::make_shared<AttachmentHost*>(this);
+  std::vector<Address> redirection_targets_;
   TimePoint rebalance_start_time_ = TimePoint::min();
   RateLimiter admission_limiter_;
   RateLimiter suspect_limiter_;

@@ -71,6 +71,16 @@ void ClientTable::detach_superseded(TimePoint now, const link::SessionId& curren
   detach_client(now, current.user, overlay::DetachReason::superseded);
 }
 
+std::vector<Address> ClientTable::list_other_attachments() const {
+  std::vector<Address> addresses;
+  for (const auto& entry : entries_) {
+    std::ranges::remove_copy(entry->other_attachments, std::back_inserter(addresses), Address{});
+  }
+  std::ranges::sort(addresses);
+  addresses.erase(std::ranges::unique(addresses).begin(), addresses.end());
+  return addresses;
+}
+
 bool ClientTable::is_superseded(const link::SessionId& session) const {
   if (const Entry* entry = find_entry(session.user)) {
     return session.epoch < entry->client.session.epoch;

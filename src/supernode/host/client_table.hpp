@@ -52,6 +52,9 @@ class ClientTable {
   void detach_superseded(TimePoint now, const link::SessionId& current);
   bool is_superseded(const link::SessionId& session) const;
 
+  /// Returns the distinct elements of every Entry::other_attachments, in order.
+  std::vector<Address> list_other_attachments() const;
+
   /// Returns the clients whose entry satisfies `predicate`, ordered by user.
   template <typename Predicate>
   std::vector<overlay::AttachedClient> select_clients(Predicate predicate) const {

@@ -308,6 +308,20 @@ void ClientService::update_confidence(TimePoint now) {
   if (std::pair(unconfirmed_ranges_, split_detector_.get_state()) != previous) {
     request_checks(now);
   }
+  host_.set_redirection_targets(list_redirection_targets());
+}
+
+// Without the directory, only a client that is attached in both parts shows that the other runs.
+std::vector<Address> ClientService::list_redirection_targets() const {
+  if (!split_detector_.has_small_view()) {
+    return {};
+  }
+  std::vector<Address> targets = host_.list_other_attachments();
+  if (split_detector_.get_state() == SplitDetector::State::minority) {
+    std::ranges::copy(membership_.get_former_members(), std::back_inserter(targets));
+  }
+  std::erase_if(targets, [this](const Address& target) { return membership_.is_member(target); });
+  return targets;
 }
 
 void ClientService::request_checks(TimePoint now) {

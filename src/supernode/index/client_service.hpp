@@ -59,6 +59,8 @@ class ClientService final : private Feed::Owner {
   bool is_overloaded(TimePoint now, Duration delay_max) const;
   /// Finds what this supernode cannot confirm, and tells its clients of a change at once.
   void update_confidence(TimePoint now);
+  /// Returns supernodes of the larger part of a split pool, if this one is in a smaller part.
+  std::vector<Address> list_redirection_targets() const;
   void request_checks(TimePoint now);
   /// Lets all records of this server lapse, unless their clients publish again.
   void replace_lease(TimePoint now);

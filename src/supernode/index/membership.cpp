@@ -19,6 +19,7 @@ constexpr std::size_t prober_count = 3;
 constexpr std::ptrdiff_t designated_holder_count_min = 4;
 constexpr Duration exclusion_duration = 30s;
 constexpr std::size_t roster_changes_max = 16;
+constexpr std::size_t former_members_max = 16;
 /// Outlasts a short partition, which would otherwise merge groups only to split them again, and the
 /// loading of a new supernode's view.
 constexpr Duration merge_delay = 45s;
@@ -391,6 +392,8 @@ void Membership::replace_roster(TimePoint now, Group group, const std::vector<Le
     if (!is_live(lease)) {
       ended_leases_.push_back(lease);
       ++ended_count_;
+      former_members_.push_front(get_address(lease));
+      former_members_.resize(std::min(former_members_.size(), former_members_max));
     }
     if (get_own_group().contains(get_lease_position(lease))) {
       roster_changes_.emplace(roster_changes_.begin(), now, lease);

@@ -87,6 +87,8 @@ class Membership {
   bool has_ended(TimePoint now, Lease lease) const;
   /// Returns how many leases have ever left the view.
   std::uint64_t get_ended_count() const { return ended_count_; }
+  /// Returns the addresses of the last few of those. Some may be members again.
+  const std::deque<Address>& get_former_members() const { return former_members_; }
   /// Returns the leases that have left the view since the last call. Some may be live again.
   std::vector<Lease> take_ended_leases() { return std::exchange(ended_leases_, {}); }
 
@@ -171,6 +173,7 @@ class Membership {
   std::vector<std::pair<TimePoint, Lease>> roster_changes_;
   std::vector<Lease> ended_leases_;
   std::uint64_t ended_count_ = 0;
+  std::deque<Address> former_members_;
   /// By the destination and the first position of the group.
   absl::btree_map<std::pair<Address, Position>, OpenPing> open_pings_;
   /// The members that this supernode pings as a prober, and for whom.

@@ -18,6 +18,10 @@ constexpr std::uint32_t minority_sample_count_min = 4;
 
 }  // namespace
 
+bool SplitDetector::has_small_view() const {
+  return small_view_sample_count_ == minority_sample_count_min;
+}
+
 void SplitDetector::add_sample(TimePoint now, const Sample& sample) {
   std::shift_right(ended_counts_.begin(), ended_counts_.end(), 1);
   ended_counts_.front() = sample.ended_count;
@@ -32,6 +36,10 @@ void SplitDetector::add_sample(TimePoint now, const Sample& sample) {
         sample.directory_count -
         std::min<std::uint64_t>(sample.directory_count, sample.view_size + recent_count);
   }
+  small_view_sample_count_ =
+      sample_count_ == sample_count_min && 2 * sample.view_size < sample.directory_count
+          ? std::min(small_view_sample_count_ + 1, minority_sample_count_min)
+          : 0;
   minority_sample_count_ = 2 * missing_count > sample.directory_count
                                ? std::min(minority_sample_count_ + 1, minority_sample_count_min)
                                : 0;

@@ -29,12 +29,16 @@ class SplitDetector {
   /// Call it once in each sweep_interval.
   void add_sample(TimePoint now, const Sample& sample);
   State get_state() const { return state_; }
+  /// Returns whether the view has had under half of the directory's last count, however old, for
+  /// longer than a client keeps a dead attachment.
+  bool has_small_view() const;
 
  private:
   /// At the last sweeps, newest first.
   std::array<std::uint64_t, 7> ended_counts_{};
   std::uint32_t sample_count_ = 0;
   std::uint32_t minority_sample_count_ = 0;
+  std::uint32_t small_view_sample_count_ = 0;
   State state_ = State::connected;
 };
 
