@@ -46,7 +46,7 @@ void SessionValidator::handle_change(TimePoint now, overlay::Change change) {
   if (change == overlay::Change::signed_in) {
     validation_time_ = now + draw_interval();
     last_link_datagram_time_ = now;
-    has_unvalidated_silence_ = false;
+    has_unvalidated_silence_ = has_open_claim_ = false;
     failure_count_.reset();
     poll_time_ = no_deadline;
   } else if (session_.get_session() == nullptr) {
@@ -80,10 +80,11 @@ void SessionValidator::set_notice_route(TimePoint now, const overlay::NoticeRout
 }
 
 // A detached client has no presence, and its search for supernodes validates its session too.
+// That search backs off, so it is too slow for one that supernodes refuse as replaced.
 std::optional<Duration> SessionValidator::get_poll_interval() const {
   using enum overlay::NoticeRoute::State;
   if (validation_time_ == no_deadline || route_.supernode_count == 0 || route_.state == intact ||
-      (route_.state == detached && !call_party_)) {
+      (route_.state == detached && !call_party_ && !has_open_claim_)) {
     return std::nullopt;
   }
   const Duration interval =
@@ -164,6 +165,7 @@ bool SessionValidator::try_accept_claim(TimePoint now) {
   }
   const bool is_accepted = claim_limiter_.try_consume(now, claim_rate);
   require_validation(is_accepted ? now : now + claim_interval);
+  has_open_claim_ = true;
   return is_accepted;
 }
 
@@ -190,6 +192,7 @@ void SessionValidator::handle_result(std::uint32_t requirement_count, TimePoint 
                                      const Result<>& result) {
   if ((result && requirement_count == requirement_count_) || validation_time_ == no_deadline) {
     failure_count_.reset();
+    has_open_claim_ = false;
   } else if (!result && failure_count_) {
     validation_time_ =
         std::min(validation_time_, now + silence_backoff.draw_delay(random_, ++*failure_count_));

@@ -65,6 +65,8 @@ class SessionValidator {
   std::uint32_t requirement_count_ = 0;
   /// A silence has ended while the route was detached.
   bool has_unvalidated_silence_ = false;
+  /// A peer has said that the session is replaced, and no validation has succeeded since.
+  bool has_open_claim_ = false;
   bool has_liveness_pings_;
 };
 
