@@ -55,6 +55,8 @@ struct PoolSample {
   std::uint64_t roster_digest = 0;
   /// Of all the counted supernodes. Only in reply to report_role, from a replica that knows it.
   std::optional<std::uint64_t> primary_client_count;
+  /// For the first of RoleReport::session_queries that a login has replaced, or empty.
+  std::string signed_notice;
 };
 
 /// In a larger pool, which one sample cannot list, peers have partners for the reachability test.
@@ -116,6 +118,8 @@ struct RoleReport {
   std::uint32_t uplink_kbps = 0;
   /// The greatest among `client_count`.
   directory::ClientDistance client_distance{};
+  /// Sessions with a record in the presence index; at most directory::session_queries_max.
+  std::vector<link::SessionId> session_queries;
 };
 
 /// Encrypts one user's presence. Only that user, and mutual contacts that the user does not block,

@@ -87,6 +87,14 @@ void Service::handle_session_seen(TimePoint now, const overlay::SeenSession& ses
   host_.detach_superseded(now, session);
 }
 
+std::vector<link::SessionId> Service::select_session_queries() {
+  return components_->presence_index.select_session_queries();
+}
+
+void Service::handle_session_answer(TimePoint now, const std::string& signed_notice) {
+  components_->presence_index.handle_session_answer(now, signed_notice);
+}
+
 void Service::prefetch_state(int depth, std::optional<UserId> sender, PrefetchBatch& batch) const {
   if (depth == 0) {
     batch.add_object(components_.get());

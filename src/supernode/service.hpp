@@ -19,6 +19,9 @@ class Service final : public overlay::Component, private AttachmentHost::Listene
   void set_pool_utilization(double utilization);
   void set_pool_exhausted(bool is_exhausted);
   void read_metrics(TimePoint now, overlay::ServiceMetrics& metrics);
+  /// See PresenceIndex.
+  std::vector<link::SessionId> select_session_queries();
+  void handle_session_answer(TimePoint now, const std::string& signed_notice);
   /// See Peer::prefetch_state.
   void prefetch_state(int depth, std::optional<UserId> sender, PrefetchBatch& batch) const;
 

@@ -589,6 +589,7 @@ overlay::RoleReport Supernode::build_report(TimePoint now) const {
   }
   report.audit_result = auditor_.get_result();
   report.listing_queries = gossip_.select_listing_queries(now);
+  report.session_queries = service_->select_session_queries();
   return report;
 }
 
@@ -674,6 +675,7 @@ void Supernode::handle_sample(TimePoint now) {
                                  sample.candidate_count < sample.supernode_count);
     gossip_.get_filter().set_directory_sample(now, sample.supernode_count, sample.supernodes);
     gossip_.add_listings(now, reporter_.get_listing_queries(), sample.listings);
+    service_->handle_session_answer(now, sample.signed_notice);
     if (sample.audit_order && context_.config.policy.forwarding_checks) {
       auditor_.start_audit(now, *sample.audit_order);
     }

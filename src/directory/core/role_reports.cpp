@@ -1,6 +1,7 @@
 #include "directory/core/role_reports.hpp"
 
 #include "base/address_scope.hpp"
+#include "directory/core/call_party.hpp"
 #include "wire/protobuf.hpp"
 
 namespace cedarline::directory {
@@ -76,6 +77,21 @@ proto::PoolMember RoleReportService::build_member(TimePoint now, UserId user, co
   return member;
 }
 
+// Any account can name any user, so this shows no more than a validation with that party does.
+Bytes RoleReportService::sign_first_notice(UserId reporter, const proto::RoleReport& report) const {
+  for (int index = 0; index < report.queried_users_size(); ++index) {
+    const SessionRow* row =
+        context_.state.get_sessions().find_row(UserId{report.queried_users(index)});
+    if (row != nullptr && get_login_epoch(row->get_epoch()) > report.queried_login_epochs(index) &&
+        !is_invisible_to(context_.state.get_accounts(), *row, reporter)) {
+      return sign_notice(context_.suite,
+                         context_.authority.get_keys().generations.front().ticket_keys,
+                         {row->user, {{row->user, row->get_epoch(), row->get_login_tag()}}});
+    }
+  }
+  return {};
+}
+
 void RoleReportService::complete_reply(TimePoint now, UserId user, const Address& source,
                                        const proto::RoleReport& report, proto::Pool& reply) {
   const SupernodePool& pool = context_.state.get_pool();
@@ -92,6 +108,7 @@ void RoleReportService::complete_reply(TimePoint now, UserId user, const Address
         {address, Protocol::tcp}, {ReachabilityType::dial_back, report.dial_back_nonce()});
   }
   reply.set_observed_address(address.to_integer());
+  *reply.mutable_signed_notice() = as_string_view(sign_first_notice(user, report));
   reply.set_roster_digest(context_.rosters.get_roster_digest());
   reply.set_is_evicted(pool.get_listing(address) == Listing::evicted);
   if (pool.has_admitted_all_clients()) {

@@ -25,6 +25,8 @@ class RoleReportService {
   std::uint64_t compute_tag(Purpose purpose, const Fields&... fields) const;
   /// Returns the advertised address if it is acceptable, and otherwise `source`.
   Address select_address(UserId user, const Address& source, const proto::RoleReport& report) const;
+  /// Returns the notice for the first queried session that a login has replaced, or nothing.
+  Bytes sign_first_notice(UserId reporter, const proto::RoleReport& report) const;
   std::int64_t get_audit_period(TimePoint now) const;
 
   ServiceContext context_;

@@ -55,6 +55,7 @@ overlay::PoolSample convert_pool(TimePoint /*now*/, const proto::Response& respo
   for (const char listing : pool.listings()) {
     sample.listings.push_back(static_cast<directory::Listing>(listing));
   }
+  sample.signed_notice = pool.signed_notice();
   sample.is_evicted = pool.is_evicted();
   sample.roster_digest = pool.roster_digest();
   if (pool.has_primary_client_count()) {
@@ -442,6 +443,10 @@ void Session::report_role(TimePoint now, const overlay::RoleReport& report,
   }
   for (const Address& address : report.listing_queries) {
     operation.add_listing_queries(address.to_integer());
+  }
+  for (const link::SessionId& session : report.session_queries) {
+    operation.add_queried_users(to_underlying(session.user));
+    operation.add_queried_login_epochs(get_login_epoch(session.epoch));
   }
   operation.set_advertised_address(report.advertised_address.to_integer());
   operation.set_address_token(report.address_token);

@@ -81,7 +81,8 @@ std::size_t get_reply_size_max(const Request& request) {
     case Request::kGetSupernodes:
       return medium_reply_size_max;
     case Request::kReportRole:
-      return medium_reply_size_max + evidence_size_max + loss_cut_size_max;
+      return medium_reply_size_max + evidence_size_max + loss_cut_size_max +
+             (request.report_role().queried_users().empty() ? 0 : single_notice_size + 3);
     default:
       return short_reply_size_max;
   }
@@ -114,7 +115,11 @@ bool is_session_request_valid(UserId user, const Request& request) {
     case Request::kReportRole:
       return request.report_role().role() <= to_underlying(Role::draining) &&
              request.report_role().audit().outcome() <= to_underlying(AuditOutcome::silent) &&
-             std::cmp_less_equal(request.report_role().listing_queries_size(), listing_queries_max);
+             std::cmp_less_equal(request.report_role().listing_queries_size(),
+                                 listing_queries_max) &&
+             std::cmp_less_equal(request.report_role().queried_users_size(), session_queries_max) &&
+             request.report_role().queried_users_size() ==
+                 request.report_role().queried_login_epochs_size();
     case Request::kReportTelemetry:
       return request.report_telemetry().calls_size() <= calls_per_report_max;
     default:

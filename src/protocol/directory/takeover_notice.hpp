@@ -59,6 +59,8 @@ struct NoticeAcknowledgement {
 
 /// In the reply to one poll. Each has one session.
 inline constexpr std::size_t polled_notices_max = 4;
+/// The sessions for whose notices one role report may ask.
+inline constexpr std::size_t session_queries_max = 16;
 inline constexpr std::size_t single_notice_size =
     sizeof(crypto::Signature) + sizeof(UserId) + notice_session_size;
 

@@ -93,6 +93,9 @@ std::optional<pb::Response> MemberService::handle_request(TimePoint now, const S
     return anti_entropy_.handle_repair(now, request.repair(),
                                        request.delay_ms() * 1ms >= loading_delay);
   }
+  if (request.has_first_revoked_user()) {
+    return revocations_.list_notices(UserId{request.first_revoked_user()});
+  }
   if (request.has_missed_broadcast()) {
     return broadcast_repair_.handle_request(now, request.missed_broadcast());
   }
@@ -195,6 +198,12 @@ std::optional<pb::Response> MemberService::handle_publication(TimePoint now, con
     if (is_stored) {
       queue_broadcast(now, update, held.get());
     }
+    // The record of a later process of a live session needs no query.
+    if (is_stored && version.is_live() &&
+        (!held_version.is_live() ||
+         get_login_epoch(held_version.epoch) != get_login_epoch(version.epoch))) {
+      auditor_.add_user(update.user);
+    }
     if (!held || !version.is_live()) {
       continue;
     }
@@ -217,6 +226,17 @@ std::optional<pb::Response> MemberService::handle_publication(TimePoint now, con
     }
   }
   return response;
+}
+
+void MemberService::handle_session_answer(TimePoint now, const std::string& signed_notice) {
+  const auto session = revocations_.handle_queried_notice(now, signed_notice);
+  auditor_.handle_answer(session ? session->user : UserId{});
+  // The replaced session has had no notice, and need not wait for the sweep's.
+  if (const RecordEntry* entry = session ? get_records().find_entry(session->user) : nullptr;
+      entry != nullptr && entry->record->version.is_live()) {
+    revocations_.refuse_publication(now, {session->user, entry->record->version.epoch},
+                                    get_address(entry->record->body.leases.front()));
+  }
 }
 
 void MemberService::queue_broadcast(TimePoint now, const Update& update, const Record* replaced) {
@@ -422,6 +442,7 @@ void MemberService::run_maintenance(TimePoint now, bool is_sweep_due) {
   }
   broadcast_repair_.run_maintenance(now);
   anti_entropy_.run_maintenance(now);
+  revocations_.run_maintenance(now);
 }
 
 }  // namespace cedarline::presence

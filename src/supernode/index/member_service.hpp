@@ -3,6 +3,7 @@
 #include "supernode/index/anti_entropy.hpp"
 #include "supernode/index/broadcast_repair.hpp"
 #include "supernode/index/revocation_table.hpp"
+#include "supernode/index/session_auditor.hpp"
 
 namespace cedarline::presence {
 
@@ -22,6 +23,12 @@ class MemberService final : private Feed::Owner {
   bool send_broadcast(TimePoint now);
   /// Returns about how many bytes wait for the uplink.
   std::size_t estimate_backlog() const;
+
+  /// See PresenceIndex.
+  std::vector<link::SessionId> select_session_queries() {
+    return auditor_.select_queries(get_records());
+  }
+  void handle_session_answer(TimePoint now, const std::string& signed_notice);
 
   Feed& get_feed() { return feed_; }
   RevocationTable& get_revocations() { return revocations_; }
@@ -83,6 +90,7 @@ class MemberService final : private Feed::Owner {
   AntiEntropy anti_entropy_;
   BroadcastRepair broadcast_repair_;
   RevocationTable revocations_{context_, messenger_, membership_};
+  SessionAuditor auditor_{context_.random()};
   UpdateStream broadcasts_{Granularity::leases};
   std::deque<std::string> queued_batches_;
   std::size_t open_delegation_count_ = 0;

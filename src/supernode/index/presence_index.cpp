@@ -53,6 +53,16 @@ overlay::AddressList PresenceIndex::find_unlisted_attachments(UserId user) {
              : attachments;
 }
 
+std::vector<link::SessionId> PresenceIndex::select_session_queries() {
+  return node_ ? node_->member.select_session_queries() : std::vector<link::SessionId>();
+}
+
+void PresenceIndex::handle_session_answer(TimePoint now, const std::string& signed_notice) {
+  if (node_) {
+    node_->member.handle_session_answer(now, signed_notice);
+  }
+}
+
 PresenceIndex::Statistics PresenceIndex::get_statistics() const {
   return {.group_count = std::size_t{1} << node_->membership.get_depth(),
           .supernode_count = node_->membership.get_member_count(),

@@ -38,6 +38,10 @@ class PresenceIndex final : public overlay::SupernodeComponent {
   /// Returns where to forward a signal for a user that no lookup finds: to the attachments of an
   /// invisible one, or to those at which one that has stopped may return.
   overlay::AddressList find_unlisted_attachments(UserId user);
+  /// Returns the sessions about which the next role report asks the directory.
+  std::vector<link::SessionId> select_session_queries();
+  /// Takes PoolSample::signed_notice of the reply to that report.
+  void handle_session_answer(TimePoint now, const std::string& signed_notice);
   Statistics get_statistics() const;
 
  private:

@@ -238,9 +238,38 @@ TEST_F(IgnoredNoticeTest, IndexRefusesThePresenceAfterALoginThatFollowsASignOut)
   EXPECT_FALSE(wait_until_shown(Presence::busy, 3min));
 }
 
-TEST_F(IgnoredNoticeTest, ExpectedFailureIndexRefusesThePresenceAfterEveryMemberHasRestarted) {
+TEST_F(IgnoredNoticeTest, IndexRefusesThePresenceAfterEveryMemberHasRestarted) {
   restart_supernodes(6);
   publish_from_old_device();
+  EXPECT_FALSE(wait_until_shown(Presence::busy, 3min));
+}
+
+class LostNoticeTest : public IgnoredNoticeTest {
+ protected:
+  void publish_after_simultaneous_restart() {
+    for (std::size_t index = 0; index < 6; ++index) {
+      restart_supernode(index);
+    }
+    network.run_for(2min);
+    publish_from_old_device();
+  }
+
+  void expect_withdrawal() {
+    if (wait_until_shown(Presence::busy, presence_lag_max)) {
+      EXPECT_TRUE(wait_until_shown(Presence::offline, 10s));
+    }
+    EXPECT_FALSE(wait_until_shown(Presence::busy, 3min));
+  }
+};
+
+TEST_F(LostNoticeTest, DirectoryRepeatsTheNoticeOfAPublishedSession) {
+  publish_after_simultaneous_restart();
+  expect_withdrawal();
+}
+
+// journal/decisions/takeover-notices.md
+TEST_F(LostNoticeTest, ExpectedFailurePresenceIsNeverShown) {
+  publish_after_simultaneous_restart();
   EXPECT_FALSE(wait_until_shown(Presence::busy, 3min));
 }
 
@@ -835,6 +864,24 @@ TEST_F(TakeoverNoticeTest, DeviceThatReturnsInAnOutageLearnsWhenTheDirectoryIsBa
   cut_off_from_directory([](const PeerDevice&) { return true; });
   old_device->host.node = old_device;
   network.run_for(3min);
+  network.filter = nullptr;
+  EXPECT_TRUE(wait_for_event(*old_device, EventKind::superseded));
+}
+
+// Supernodes refuse the device, and a detached one's other requests have gaps of several seconds.
+struct RefusedDeviceTest : TakeoverNoticeTest, testing::WithParamInterface<int> {};
+
+INSTANTIATE_TEST_SUITE_P(OutageSeconds, RefusedDeviceTest,
+                         testing::Values(120, 150, 179, 181, 183, 210));
+
+TEST_P(RefusedDeviceTest, KeepsPollingUntilTheDirectoryIsBack) {
+  old_device->host.node = nullptr;
+  network.run_for(30s);
+  add_signed_in_device("ann");
+  network.run_for(2 * directory::notice_lifetime);
+  cut_off_from_directory([](const PeerDevice&) { return true; });
+  old_device->host.node = old_device;
+  network.run_for(GetParam() * 1s);
   network.filter = nullptr;
   EXPECT_TRUE(wait_for_event(*old_device, EventKind::superseded));
 }
