@@ -36,6 +36,7 @@ code of its time, and names commits. All testers and reviewers in it are models.
 - [slow-log-copies](decisions/slow-log-copies.md): The copies of a request share one command of a slow log.
 - [former-attachments](decisions/former-attachments.md): Invites wait where a restarting callee will attach.
 - [deferred-confirmations](decisions/deferred-confirmations.md): A supernode's budget for confirmations that nothing waits for.
+- [witness-limits](decisions/witness-limits.md): The wrong answers that witnesses can still cause, and why.
 - [roster-records](decisions/roster-records.md): What a restored directory knows of earlier rosters.
 - [calls-without-directory](decisions/calls-without-directory.md): How supernodes and callees are found while the directory is away.
 

@@ -17,7 +17,7 @@ A second hole was not in the report. Members that joined the roster later never 
 | **The version is part of the floor** | Chosen. Session rows have it already. Every replica sends it at once, and the journal and the tables repair a loss |
 
 **Proof of the limit.** If 13 witnesses have not heard of the block, they and the rolled-back device hold exactly the state of a run without it, in which the call must ring. Only refusing
-to acknowledge a block while witnesses are away would prevent that.
+to acknowledge a block while witnesses are away would prevent that. The directory [now waits for them](../decisions/rolled-back-privacy.md#the-second-round), for up to 1.5 s.
 
 Tables give the version only of users with a block, and without the account's offset, which would need a read for each row. After a `restore` they so protect nothing; the journal's floors still do.
 At first a device that died as it sent a block then rang for nobody, which an existing test caught. It now adds its unconfirmed changes to the version that it states, since it screens their users itself.

@@ -24,3 +24,4 @@ Six cases of `UnconfirmedChoiceTest` and `UnconfirmedRevocationTest` failed befo
 
 **What no design closes.** Take two runs in which device A sends nothing that arrives after some time, and chooses `invisible` after that time in only one. Device B and the
 directory see the same in both, so B starts visible in both, or invisible in both. The second would hide every user whose previous device had lost its link or its power.
+That covers only a device that reaches nobody. One that reaches its witnesses [is now heard](../decisions/rolled-back-privacy.md#the-second-round).

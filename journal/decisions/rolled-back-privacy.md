@@ -17,7 +17,7 @@ won the tie at the grant, and stored that choice with the account.
 Only the last was built. The *invisibility version* is the epoch of the latest choice, and a count of that process's changes to and from `invisible` (`models/invisibility.pml`). A device that states a lower one than the directory or the witnesses turns invisible
 until its user chooses again. That is the wrong presence if the lost choices ended in a visible one, but it reveals nothing.
 
-It is absent from the question for a ring, which anyone can ask: a search over its values would show who has turned invisible. Table pages state the lowest version of the login, because the exact one would need a read of the store for each row.
+It is absent from the question for a ring, which anyone can ask: a search over its values would show who has turned invisible.
 
 ## The other changes
 
@@ -37,15 +37,35 @@ It is absent from the question for a ring, which anyone can ask: a search over i
 Take two runs that are equal until the snapshot. In one, the user then turns invisible or blocks somebody, nobody who can be reached later hears of it, and the state directory is rolled back. In the other, the process only stops.
 The restarted device, and everybody whom it can ask, hold the same state in both. So it forgets the change in the first, or hides its user in the second, which is every restart in an outage.
 
+## The second round
+
+Four cases had been left open for their cost. All four are now closed, and each has a test in `RolledBackChoiceTest` or `UnheardRevocationTest`.
+
+| Case | Fix | Cost |
+|---|---|---|
+| The directory fails within 5 s of a removal or an `invisible`, or a block's directives are lost | The replica that answers sends the floor at once, and holds its reply until 21 members have it. That replaces the push of each block by every replica | The reply waits for a round trip to the witnesses and their sync: at most 1.5 s. Each takes 31 signatures, so a replica does it for only 80 choices a second |
+| Members that joined later know nothing of a removal | Pages have the list version of every signed-in user who has changed a list. After a `restore` they read the account's offset, up to 2,000,000 rows | Up to 32 bytes a user in a table, not 12, by calculation. A device that was killed before it stored an addition rings for nobody in an outage, if 13 members have joined since |
+| They know only that the user is invisible | Pages read the exact version | A read of the store for each invisible row |
+| An `invisible` has reached only the witnesses, and the device starts after the directory's return. The same for the user's next device | The device marks that confirmation in its signed nonce. Members keep such choices, and the directory reads and stores them | One log command for 32 choices. An account keeps the version of a visible choice too, so that a report cannot undo it |
+
+| Rejected | Why |
+|---|---|
+| No acknowledgement without the witnesses | With 17 members lost, nobody in their shard could block a caller for 3.6 h |
+| Members forward the device's signed confirmation | 400 bytes from each of 31 members, not 20 |
+| One member's report suffices | A hostile witness could turn any user of its shard invisible |
+| The inode and birth time of a file show that it was restored | It misses snapshots of disks and machines, and a moved state directory would start invisible |
+| Every start waits for the witnesses before it publishes | 31 signatures for each restart of a storm |
+
+`models/witnessed_choices.pml` was run before the code was written. It has 22,719 states, and three variants that fail.
+
 ## What remains
 
-These could be closed, at the stated price.
+The first is a choice, by the argument above: a change that no reachable party has heard of is lost in a rollback, so it can only be refused. The others could be closed at the stated price, and were not attempted.
 
 | Case | Price of a fix |
 |---|---|
-| The directory fails within 5 s of a removal or an `invisible` that it has stored | Sending each at once, as for a block: 31 signed directives from every replica |
-| Witnesses that joined later know nothing of a removal by a user without blocks (`ExpectedFailureWitnessesThatJoinedLaterKnowOfARemoval`) | A list version for every row, which doubles the table |
-| An `invisible` from an outage has reached only the witnesses, and the rolled-back device starts after the directory's return ([found later](../results/outside-test-lists.md#finds)) | The witnesses report such versions to the directory, or every start waits for them before it publishes |
-| They know only that the user is invisible, so a snapshot from between two such choices of one login passes | A read of the store for each invisible row |
+| 13 members are unreachable for 1.5 s, and the directory fails before they are back (`ExpectedFailureBlockThatReachesNoWitnessHolds`) | Blocks fail while they are away |
+| A device resumes or signs in before the returning directory has read its choice: 2 s, and 1 s for each 32 choices of its roster | Grants wait that long |
+| Tables after a `restore`, above 2,000,000 rows | A disk read for each row |
 | Until its grant or confirmation, about a second, the device rings for a stranger who knows its supernodes | That wait before every restarted device's first ring |
 | The snapshot was taken while a revocation was in flight, which then failed, and exactly one was made later | A version that counts only applied changes cannot be stated without the directory |

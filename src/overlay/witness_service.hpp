@@ -15,6 +15,8 @@ struct DeviceState {
   std::uint32_t list_version = 0;
   std::uint32_t installation_tag = 0;
   directory::InvisibilityVersion invisibility_version{};
+  /// That version is of an `invisible` that the witnesses should pass on to the directory.
+  bool has_unstored_choice = false;
 };
 
 /// The stored state that decides who sees and rings the user, which a rollback can outdate.

@@ -30,6 +30,13 @@ bool FloorTable::raise_floor(const directory::Floor& floor) {
   if (directory::is_change_of_login(floor.invisibility_version, floor.login_epoch)) {
     raise_invisibility_version(floor.user, floor.invisibility_version);
   }
+  if (const auto choice = unstored_choices_.find(floor.user);
+      choice != unstored_choices_.end() &&
+      choice->second <=
+          std::max(floor.invisibility_version,
+                   directory::make_invisibility_version(make_epoch(floor.login_epoch), 0))) {
+    unstored_choices_.erase(choice);
+  }
   if (floor.installation_tag != 0 || floor.list_version != 0) {
     raise_detail(floor.user, {floor.installation_tag != 0 ? floor.login_epoch : 0,
                               floor.installation_tag, floor.list_version});
@@ -100,6 +107,17 @@ bool FloorTable::raise_invisibility_version(UserId user, directory::Invisibility
     return false;
   }
   invisibility_versions_[user] = version;
+  unstored_choices_.erase(user);
+  mark_changed(user);
+  return true;
+}
+
+bool FloorTable::add_unstored_choice(UserId user, directory::InvisibilityVersion version) {
+  const auto latest = invisibility_versions_.find(user);
+  if (latest == invisibility_versions_.end() || latest->second != version ||
+      !unstored_choices_.emplace(user, version).second) {
+    return false;
+  }
   mark_changed(user);
   return true;
 }
@@ -148,6 +166,7 @@ void FloorTable::erase_users(const std::function<bool(UserId)>& predicate) {
   const std::size_t erased_count =
       absl::erase_if(floors_, matches) + absl::erase_if(details_, matches) +
       absl::erase_if(processes_, matches) + absl::erase_if(invisibility_versions_, matches);
+  absl::erase_if(unstored_choices_, matches);
   needs_snapshot_ |= erased_count > 0;
 }
 
@@ -169,6 +188,9 @@ void FloorTable::write_changes(proto::StoredState& record) {
         entry != invisibility_versions_.end()) {
       append_entry(*record.mutable_invisibility_versions(), *entry);
     }
+    if (const auto entry = unstored_choices_.find(user); entry != unstored_choices_.end()) {
+      append_entry(*record.mutable_unstored_choices(), *entry);
+    }
   }
 }
 
@@ -186,6 +208,9 @@ void FloorTable::write_snapshot(proto::StoredState& record) {
   for (const auto& entry : invisibility_versions_) {
     append_entry(*record.mutable_invisibility_versions(), entry);
   }
+  for (const auto& entry : unstored_choices_) {
+    append_entry(*record.mutable_unstored_choices(), entry);
+  }
   clear_changes();
 }
 
@@ -201,7 +226,9 @@ bool FloorTable::merge_record(const proto::StoredState& record, bool is_snapshot
                                    std::bind_front(&FloorTable::raise_process, this)) &&
       visit_entries<directory::InvisibilityVersion>(
           record.invisibility_versions(),
-          std::bind_front(&FloorTable::raise_invisibility_version, this));
+          std::bind_front(&FloorTable::raise_invisibility_version, this)) &&
+      visit_entries<directory::InvisibilityVersion>(
+          record.unstored_choices(), std::bind_front(&FloorTable::add_unstored_choice, this));
   if (is_snapshot) {
     clear_changes();
   }

@@ -38,6 +38,14 @@ class FloorTable {
   /// Returns whether the version has risen.
   bool raise_invisibility_version(UserId user, directory::InvisibilityVersion version);
 
+  /// `version` is the user's latest, and stands for an `invisible` that the directory lacks. A
+  /// floor or a confirmation that has a later version ends that, and so does a floor that has the
+  /// same. Returns whether it is new.
+  bool add_unstored_choice(UserId user, directory::InvisibilityVersion version);
+  const absl::btree_map<UserId, directory::InvisibilityVersion>& get_unstored_choices() const {
+    return unstored_choices_;
+  }
+
   /// Returns whether another process has been confirmed with the same epoch.
   bool has_other_process(const crypto::TicketClaims& claims) const;
   /// Returns whether the record has changed.
@@ -82,6 +90,8 @@ class FloorTable {
   absl::btree_map<UserId, Detail> details_;
   absl::btree_map<UserId, ProcessRecord> processes_;
   absl::btree_map<UserId, directory::InvisibilityVersion> invisibility_versions_;
+  /// The only part that shrinks. An entry that a restart brings back is only reported again.
+  absl::btree_map<UserId, directory::InvisibilityVersion> unstored_choices_;
   /// Incomplete while needs_snapshot_ is set.
   absl::btree_set<UserId> changed_users_;
   /// The sum of the sizes of `changed_users_` in the writes since the last snapshot.

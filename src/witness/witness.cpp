@@ -46,6 +46,25 @@ bool is_shed(Duration queue_delay, const Nonce& nonce) {
          shedding_delay_max - (shedding_delay_max - shedding_delay_min) * nonce.front() / UINT8_MAX;
 }
 
+void describe_unstored_choices(const FloorTable& table, const UserRange& range,
+                               const Directive& directive,
+                               directory::proto::WitnessReport& report) {
+  const auto& choices = table.get_unstored_choices();
+  const auto end = choices.upper_bound(range.last);
+  report.set_has_unstored_choices(choices.lower_bound(range.first) != end);
+  const UserId first_user{directive.first_choice_user()};
+  if (!directive.has_first_choice_user() || !range.contains(first_user)) {
+    return;
+  }
+  for (auto entry = choices.lower_bound(first_user);
+       entry != end && std::cmp_less(report.unstored_choices_size(), directory::report_choices_max);
+       ++entry) {
+    directory::proto::UnstoredChoice& choice = *report.add_unstored_choices();
+    choice.set_user(to_underlying(entry->first));
+    choice.set_invisibility_version(to_underlying(entry->second));
+  }
+}
+
 }  // namespace
 
 Witness::Witness(TimePoint start_time, const overlay::Environment& environment,
@@ -221,6 +240,9 @@ directory::proto::WitnessReport Witness::build_report(TimePoint now, const Roste
   report.set_has_short_leases(true);
   report.set_has_successor(membership.has_successor);
   report.set_retirement_mark(membership.retirement_mark);
+  if (is_active) {
+    describe_unstored_choices(store_.get_state().get_table(), membership.range, directive, report);
+  }
   // An inactive roster signs for nobody, which is a floor for all of its users.
   const SignatureMarks& marks = store_.get_state().get_marks();
   const std::uint32_t roster_wait_ms =
@@ -363,6 +385,10 @@ Verdict Witness::judge_confirmation(const Question& question, const crypto::Tick
   }
   if (directory::is_change_of_login(question.invisibility_version, get_login_epoch(claims.epoch)) &&
       table.raise_invisibility_version(claims.user, question.invisibility_version)) {
+    store_.mark_changed();
+  }
+  if (has_unstored_choice(question) &&
+      table.add_unstored_choice(claims.user, question.invisibility_version)) {
     store_.mark_changed();
   }
   if (table.is_presence_outdated(question.callee, question.invisibility_version)) {

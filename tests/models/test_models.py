@@ -53,6 +53,8 @@ WEAKENED_RULES = [
     ("takeovers", "is_replaced", ["TIMEOUT_ENDS_CALL"]),
     ("invisibility", "is_chosen_invisible", ["NO_VERSION_CHECK", "EPOCH_ONLY"]),
     ("invisibility", "was_rolled_back", ["UNCOUNTED_RETURN"]),
+    ("witnessed_choices", "is_chosen_invisible", ["NO_REPORT"]),
+    ("witnessed_choices", "is_account_invisible", ["NO_VISIBLE_VERSION", "IGNORED_RESUME"]),
     ("enrollment", "is_refused", ["SINGLE_WRITE", "LATE_CANCELLATION"]),
     ("enrollment", "is_acknowledged", ["UNAWAITED_FIRST", "UNAWAITED_SECOND"]),
     ("answers", "is_command_stale", ["CLOCK_ONLY", "ANY_LATER_REPLY", "DATE_AT_REPLY",

@@ -388,6 +388,7 @@ void FrontEnd::answer_requests(TimePoint now, PendingRequests requests) {
 void FrontEnd::handle_timeout(TimePoint now) {
   serve_arrival_queue(now);
   sign_in_service_.handle_timeout(now);
+  session_service_.handle_timeout(now);
   core_.rosters.handle_timeout(now, transport_,
                                core_.history_fence->get_serving_version().has_value());
   core_.proposer.handle_timeout(now, core_.admission.is_saturated(now));
@@ -397,7 +398,8 @@ void FrontEnd::handle_timeout(TimePoint now) {
 
 TimePoint FrontEnd::poll_timeout() const {
   return std::min({core_.proposer.poll_timeout(), sign_in_service_.poll_timeout(),
-                   core_.notifier.poll_timeout(), core_.rosters.poll_timeout(),
+                   session_service_.poll_timeout(), core_.notifier.poll_timeout(),
+                   core_.rosters.poll_timeout(),
                    arrival_queue_.empty() ? no_deadline : core_.admission.get_service_time()});
 }
 

@@ -66,13 +66,6 @@ std::uint64_t get_installation_id(const SignInCommand& command) {
   return command.certificate ? command.certificate->installation_id : 0;
 }
 
-/// If strangers are blocked, the removal of a contact refuses a caller too.
-bool has_revocation(const proto::ListChanges& changes) {
-  return std::ranges::any_of(changes.changes(), [](const proto::ListChange& change) {
-    return change.is_block_list() != change.is_removal();
-  });
-}
-
 std::optional<LogDate> find_exact_date(const BatchHeader& header, ClockEra era) {
   return header.clock_status == ClockStatus::exact && header.clock_era == era && era != 0
              ? std::optional(LogDate{era, Duration(header.log_time_ns)})
@@ -208,6 +201,12 @@ std::uint32_t ReplicatedState::get_replica_rank(std::uint64_t salt) const {
 }
 
 void ReplicatedState::apply_roster_command(const proto::RosterCommand& command) {
+  if (command.history_number() == rosters_.get_history_number()) {
+    for (const auto& choice : command.store_choices().choices()) {
+      apply_witnessed_choice(UserId{choice.user()},
+                             InvisibilityVersion{choice.invisibility_version()});
+    }
+  }
   if (!rosters_.apply_command(command) || !command.has_end_fence()) {
     return;
   }
@@ -343,8 +342,8 @@ void ReplicatedState::advance_epoch(SessionRow& row, const SignInCommand& comman
         login_times_.find_installation_id(row.user) == 0) {
       // A session of version 0.2 gets its first certificate, so there is none to fence.
       row.epoch = std::max(row.epoch, epoch_floor_) + 1;
-      rosters_.add_detail({row.user, row.epoch, get_installation_tag(get_installation_id(command))},
-                          /*is_urgent=*/false);
+      rosters_.add_detail(
+          {row.user, row.epoch, get_installation_tag(get_installation_id(command))});
     } else if (row.starts_login != 0 && is_resume && rules_ >= LogRules::version_0_4) {
       replace_certificate(row);
     } else if (row.starts_login != 0) {
@@ -619,7 +618,8 @@ void ReplicatedState::apply_owner_change(UserId user, const proto::OwnerChange& 
   }
 }
 
-void ReplicatedState::apply_chosen_presence(SessionRow& row, const proto::Command& command) {
+void ReplicatedState::apply_chosen_presence(SessionRow& row, const proto::Command& command,
+                                            bool is_witnessed) {
   auto account = command.chosen_presence() != 0 ? accounts_.find_account(row.user) : std::nullopt;
   if (!account) {
     return;
@@ -629,7 +629,7 @@ void ReplicatedState::apply_chosen_presence(SessionRow& row, const proto::Comman
   // The expiry of a certificate has raised `row.epoch` past the login that makes the choice.
   const std::uint32_t login_epoch =
       replacements_.has_user(row.user) ? get_login_epoch(row.get_epoch()) : row.epoch;
-  if (attributes.presence_epoch() == login_epoch &&
+  if (!is_witnessed && attributes.presence_epoch() == login_epoch &&
       attributes.presence_process_counter() == process_counter &&
       attributes.presence_sequence() >= command.sequence()) {
     return;
@@ -651,12 +651,47 @@ void ReplicatedState::apply_chosen_presence(SessionRow& row, const proto::Comman
                            is_change_of_login(version, row.epoch);
   if (has_version && to_underlying(version) > attributes.invisibility_version()) {
     rosters_.add_detail(
-        {.user = row.user, .login_epoch = row.epoch, .invisibility_version = version},
-        /*is_urgent=*/false);
+        {.user = row.user, .login_epoch = row.epoch, .invisibility_version = version});
   }
   attributes.set_invisibility_version(has_version ? to_underlying(version) : 0);
+  if (rules_ >= LogRules::version_0_4) {
+    attributes.set_visible_choice_version(has_version ? 0 : to_underlying(version));
+  }
   row.chosen_presence = command.chosen_presence();
   accounts_.put_account(row.user, *account);
+}
+
+// A later process that has resumed stores its own choice. The floor ends the members' reports.
+void ReplicatedState::apply_witnessed_choice(UserId user, InvisibilityVersion version) {
+  const SessionRow* stored = sessions_.find_row(user);
+  if (stored == nullptr) {
+    return;
+  }
+  const auto account = accounts_.find_account(user);
+  const Epoch epoch{to_underlying(version) >> invisibility_count_bit_count};
+  if (!account || !is_change_of_login(version, stored->epoch)) {
+    rosters_.add_detail({.user = user, .login_epoch = stored->epoch});
+    return;
+  }
+  const proto::AccountAttributes& attributes = account->attributes;
+  const Epoch choice_epoch =
+      make_epoch(attributes.presence_epoch(), attributes.presence_process_counter());
+  if (epoch < std::max(stored->get_epoch(), choice_epoch) ||
+      to_underlying(version) <=
+          std::max(attributes.invisibility_version(), attributes.visible_choice_version())) {
+    rosters_.add_detail(
+        {.user = user, .login_epoch = stored->epoch, .invisibility_version = version});
+    return;
+  }
+  proto::Command command;
+  command.set_chosen_presence(to_underlying(Presence::invisible));
+  command.set_epoch(to_underlying(epoch));
+  command.set_invisibility_version(to_underlying(version));
+  // The device's next request must still count as later.
+  command.set_sequence(epoch == choice_epoch ? attributes.presence_sequence() : 0);
+  SessionRow row = *stored;
+  apply_chosen_presence(row, command, /*is_witnessed=*/true);
+  sessions_.put_row(row);
 }
 
 // To clients, it is a list change that has rotated the presence key.
@@ -749,9 +784,9 @@ void ReplicatedState::apply_write(SessionRow& row, const proto::Command& command
   row.has_blocked_users = account.blocked.empty() ? 0 : 1;
   if (account.list_version != old_list_version && has_revocation(command.change_lists())) {
     const std::uint32_t offset = std::max(account.version_offset, version_offsets_.minimum);
-    rosters_.add_detail(
-        {.user = row.user, .login_epoch = row.epoch, .list_version = offset + account.list_version},
-        /*is_urgent=*/!account.blocked.empty());
+    rosters_.add_detail({.user = row.user,
+                         .login_epoch = row.epoch,
+                         .list_version = offset + account.list_version});
   }
   if (is_changed) {
     accounts_.put_account(row.user, account);

@@ -126,7 +126,10 @@ class ReplicatedState {
   std::uint32_t revoke_login(UserId user, const Account& account);
   void apply_verifier_migration(UserId user, const proto::VerifierChange& change);
   void apply_owner_change(UserId user, const proto::OwnerChange& change);
-  void apply_chosen_presence(SessionRow& row, const proto::Command& command);
+  /// If it `is_witnessed`, the command's sequence is that of no request.
+  void apply_chosen_presence(SessionRow& row, const proto::Command& command,
+                             bool is_witnessed = false);
+  void apply_witnessed_choice(UserId user, InvisibilityVersion version);
   void apply_presence_salt(SessionRow& row, std::uint64_t salt);
   /// Returns whether that changes `account`.
   bool raise_account_offset(Account& account) const;
@@ -175,5 +178,12 @@ class ReplicatedState {
   std::atomic<std::uint32_t> live_replica_count_;
   std::atomic<std::uint64_t> ignored_command_count_ = 0;
 };
+
+/// If strangers are blocked, the removal of a contact refuses a caller too.
+inline bool has_revocation(const proto::ListChanges& changes) {
+  return std::ranges::any_of(changes.changes(), [](const proto::ListChange& change) {
+    return change.is_block_list() != change.is_removal();
+  });
+}
 
 }  // namespace cedarline::directory

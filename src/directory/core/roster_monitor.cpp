@@ -19,6 +19,9 @@ constexpr std::size_t pages_per_burst = 8;
 constexpr Duration burst_interval = 100ms;
 constexpr Rate page_rate{.units_per_second = 2000, .burst_units = 250};
 
+/// In a larger store, a read for each row of a page would wait for the disk.
+constexpr std::size_t read_rows_max = 2'000'000;
+
 /// How long directives go to the source of a MemberNotice without an answer.
 constexpr Duration notice_source_timeout = 2 * directive_interval;
 constexpr Duration quorum_query_interval = 5s;
@@ -32,6 +35,30 @@ constexpr Duration renewal_gap_min = 2s;
 /// Members that answer, but acknowledge no floor, must not block takeovers for ever.
 constexpr Duration fence_age_max = 4 * witness::witness_wait;
 
+// Any list change may have been a removal.
+std::uint32_t find_list_version(const ReplicatedState& state, const SessionRow& row) {
+  if (row.has_blocked_users == 0 &&
+      (row.list_version <= initial_list_version || !row.may_have_process())) {
+    return 0;
+  }
+  const VersionOffsets& offsets = state.get_version_offsets();
+  const auto account =
+      offsets.latest > offsets.minimum && state.get_sessions().size() <= read_rows_max
+          ? state.get_accounts().find_account(row.user)
+          : std::nullopt;
+  return std::max(offsets.minimum, account ? account->version_offset : 0) + row.list_version;
+}
+
+InvisibilityVersion find_invisibility_version(const ReplicatedState& state, const SessionRow& row) {
+  if (row.chosen_presence != to_underlying(Presence::invisible)) {
+    return {};
+  }
+  const auto account = state.get_accounts().find_account(row.user);
+  const InvisibilityVersion stored{account ? account->attributes.invisibility_version() : 0};
+  return is_change_of_login(stored, row.epoch) ? stored
+                                               : make_invisibility_version(make_epoch(row.epoch));
+}
+
 proto::TablePage build_page(const ReplicatedState& state, const UserRange& range) {
   proto::TablePage page;
   page.set_first_user(to_underlying(range.first));
@@ -43,16 +70,12 @@ proto::TablePage build_page(const ReplicatedState& state, const UserRange& range
       page.set_last_user(to_underlying(row->user) - 1);
       break;
     }
-    // The installation, the account's own offset and the exact invisibility version would each need
-    // a read of the store.
-    const std::uint32_t list_version = state.get_version_offsets().minimum + row->list_version;
+    // The installation would need a read of the store for most rows.
     add_floor(*page.mutable_floors(),
               {.user = row->user,
                .login_epoch = row->epoch,
-               .list_version = row->has_blocked_users != 0 ? list_version : 0,
-               .invisibility_version = row->chosen_presence == to_underlying(Presence::invisible)
-                                           ? make_invisibility_version(make_epoch(row->epoch))
-                                           : InvisibilityVersion{}});
+               .list_version = find_list_version(state, *row),
+               .invisibility_version = find_invisibility_version(state, *row)});
   }
   return page;
 }
@@ -140,14 +163,35 @@ void RosterMonitor::announce_successor(TimePoint now) {
 }
 
 // A member with an open directive is polled again when it answers.
-void RosterMonitor::expedite_update(TimePoint now) {
-  loading_members_.set();
-  for (MemberState& member : members_) {
+bool RosterMonitor::request_update(TimePoint now, std::uint64_t position) {
+  const auto has_update = [&](const MemberState& member) {
+    return member.table_position >= position;
+  };
+  if (count_members(has_update) >= witness::fence_quorum) {
+    return true;
+  }
+  bool is_finished = true;
+  for (std::size_t index = 0; index < members_.size(); ++index) {
+    MemberState& member = members_[index];
+    if (has_update(member) || member.is_absent() || (member.is_present() && !is_signing(member))) {
+      continue;
+    }
+    is_finished = false;
+    loading_members_.set(index);
     if (member.unanswered_count == 0) {
       member.due_time = std::min(member.due_time, std::max(now, member.send_time + burst_interval));
       member_timeout_ = std::min(member_timeout_, member.due_time);
     }
   }
+  return is_finished;
+}
+
+proto::WitnessedChoices RosterMonitor::collect_choices(TimePoint now) {
+  proto::WitnessedChoices choices = choices_.finish_round(get_range(roster_));
+  if (choices_.has_requests()) {
+    member_timeout_ = now;
+  }
+  return choices;
 }
 
 void RosterMonitor::poll_members_now(TimePoint now) {
@@ -197,6 +241,11 @@ void RosterMonitor::poll_directives(TimePoint now, const Inputs& inputs,
     }
   }
   for (std::size_t index = 0; index < members_.size(); ++index) {
+    if (const auto first_user = choices_.take_request(index)) {
+      proto::Directive directive = build_directive(index, ++last_nonce_);
+      directive.set_first_choice_user(to_underlying(*first_user));
+      add_directive(index, std::move(directive), output);
+    }
     if (members_[index].due_time <= now) {
       poll_member(now, index, inputs, output);
     }
@@ -346,6 +395,7 @@ std::vector<UserId> RosterMonitor::handle_report(TimePoint now,
     }
   }
   member_timeout_ = std::min(member_timeout_, member.due_time);
+  choices_.handle_report(report);
   return fences_.handle_report(now, report);
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/rate_limiter.hpp"
+#include "directory/core/choice_collector.hpp"
 #include "directory/core/fence_runner.hpp"
 #include "directory/core/replicated_state.hpp"
 #include "protocol/witness/publication.hpp"
@@ -85,8 +86,11 @@ class RosterMonitor {
   std::vector<UserId> update_erasures(TimePoint now);
   /// Tells the members that the roster has a successor.
   void announce_successor(TimePoint now);
-  /// Sends the journal's new floors now, whatever this replica's rank.
-  void expedite_update(TimePoint now);
+  /// Returns whether a fence quorum, or every signer that answers, has the journal's floors through
+  /// `position`. Otherwise it sends them now, whatever this replica's rank.
+  bool request_update(TimePoint now, std::uint64_t position);
+  /// Call every second at one replica. Returns the choices that the last call has asked for.
+  proto::WitnessedChoices collect_choices(TimePoint now);
   void poll_directives(TimePoint now, const Inputs& inputs, std::vector<OutgoingDirective>& output);
   TimePoint poll_timeout() const { return std::min(fences_.poll_timeout(), member_timeout_); }
 
@@ -183,6 +187,7 @@ class RosterMonitor {
   /// No later than any member's due time.
   TimePoint member_timeout_;
   FenceRunner fences_;
+  ChoiceCollector choices_;
   bool has_successor_ = false;
   /// See proto::Directive.
   std::uint32_t retirement_mark_ = 0;

@@ -24,6 +24,8 @@ constexpr std::size_t directives_per_call_max = 96;
 constexpr int listed_waits_max = 64;
 /// Each takes a signature check and a pass over all members: together at most 5% of a core.
 constexpr Rate notice_rate{.units_per_second = 400, .burst_units = 800};
+/// Each takes 31 signatures and their checks: together at most a fifth of a core.
+constexpr Rate presence_update_rate{.units_per_second = 80, .burst_units = 160};
 
 bool is_usable(TimePoint now, const RosterMonitor& monitor) {
   const Duration lease_time = monitor.get_remaining_lease(now);
@@ -137,11 +139,6 @@ bool RosterService::handle_entry(TimePoint now, const RosterEvents& events) {
   }
   for (const UserId user : events.fence_users) {
     update_fence(now, user);
-  }
-  for (const UserId user : events.blocking_users) {
-    for (const proto::LiveRoster* roster : table_.list_covering_rosters(user)) {
-      monitors_.at(roster->position()).expedite_update(now);
-    }
   }
   const TimePoint previous_timeout = timeout_;
   publish_timeout();
@@ -391,6 +388,25 @@ FenceStatus RosterService::request_fence(TimePoint now, UserId user) {
                                 : find_wait_before(now, user, fence->position).value_or(0s)};
 }
 
+// A retiring roster gets no updates, and its members stop signing at their next directive.
+bool RosterService::request_update(TimePoint now, UserId user, std::uint64_t position) {
+  const std::scoped_lock lock(mutex_);
+  bool is_finished = true;
+  for (const proto::LiveRoster* roster : table_.list_covering_rosters(user)) {
+    if (const auto monitor = monitors_.find(roster->position());
+        monitor != monitors_.end() && roster->renewal_count() > 0 && !roster->is_retiring()) {
+      is_finished &= monitor->second.request_update(now, position);
+      lower_timeout(monitor->second.poll_timeout());
+    }
+  }
+  return is_finished;
+}
+
+bool RosterService::try_admit_presence_update(TimePoint now) {
+  const std::scoped_lock lock(mutex_);
+  return presence_update_limiter_.try_consume(now, presence_update_rate);
+}
+
 void RosterService::propose_fence_ends(TimePoint now) {
   while (!fence_checks_.empty() && fence_checks_.begin()->first <= now) {
     const UserId user = fence_checks_.extract(fence_checks_.begin()).value().second;
@@ -460,6 +476,11 @@ void RosterService::maintain_rosters(TimePoint now) {
                            : find_handover_command(now, state_, monitor)) {
       command->set_position(position);
       propose_command(now, *std::move(command));
+    }
+    proto::RosterCommand command;
+    if (state_.get_replica_rank(position) == 0 &&
+        !(*command.mutable_store_choices() = monitor.collect_choices(now)).choices().empty()) {
+      propose_command(now, std::move(command));
     }
   }
   if (state_.get_replica_rank(0) == 0 && !adoption_.is_history_wait_missing()) {

@@ -43,13 +43,18 @@ class RosterService {
   void handle_timeout(TimePoint now, Transport& transport, bool is_serving);
   TimePoint poll_timeout() const { return timeout_; }
 
-  /// The caller of these three holds the state's lock.
+  /// The caller of these four holds the state's lock.
   /// Returns how long a new fence for `user` could be blocked, if it is known that it would be.
   std::optional<Duration> find_blocked_time(TimePoint now, UserId user, bool is_first_login) const;
   /// Starts the user's fence at this replica, unless it has finished or runs already.
   FenceStatus request_fence(TimePoint now, UserId user);
+  /// See RosterMonitor::request_update. It is for each roster that may sign for `user`.
+  bool request_update(TimePoint now, UserId user, std::uint64_t position);
   /// Returns what blocks fences, except the rosters that an operator has abandoned already.
   proto::LeaseWaits list_lease_waits() const;
+
+  /// Returns whether request_update may be called for one more choice of `invisible`.
+  bool try_admit_presence_update(TimePoint now);
 
   std::uint64_t get_roster_digest() const { return publisher_.get_digest(); }
   WitnessStatus get_status() const;
@@ -103,6 +108,7 @@ class RosterService {
   RecordAdoption adoption_;
   bool is_record_outdated_ = true;
   RateLimiter page_limiter_;
+  RateLimiter presence_update_limiter_;
   SharedRateLimiter notice_limiter_;
   /// When to check whether each user's fence has finished, and to propose its end.
   absl::btree_set<std::pair<TimePoint, UserId>> fence_checks_;

@@ -107,12 +107,9 @@ bool RosterTable::is_fence_needed(UserId user, std::uint64_t position) const {
   return !is_settled(user) || !list_covering_rosters(user, position).empty();
 }
 
-void RosterTable::add_detail(const Floor& floor, bool is_urgent) {
+void RosterTable::add_detail(const Floor& floor) {
   if (summary_.last_roster_position() != 0) {
     journal_.add_floor(floor);
-    if (is_urgent) {
-      events_.blocking_users.push_back(floor.user);
-    }
   }
 }
 

@@ -38,15 +38,13 @@ struct RosterEvents {
   std::vector<Renewal> renewals;
   /// The users whose fence has started or ended.
   std::vector<UserId> fence_users;
-  /// The users who have added a block.
-  std::vector<UserId> blocking_users;
   /// The positions that query_quorum and confirm_quorum have named.
   std::vector<std::uint64_t> quorum_queries;
   std::vector<std::uint64_t> quorum_confirmations;
 
   bool is_empty() const {
-    return !has_roster_change && fence_users.empty() && blocking_users.empty() &&
-           quorum_queries.empty() && quorum_confirmations.empty();
+    return !has_roster_change && fence_users.empty() && quorum_queries.empty() &&
+           quorum_confirmations.empty();
   }
 };
 
@@ -60,9 +58,8 @@ class RosterTable {
 
   /// Follows each rise of a login epoch, which is the floor. It replaces an unfinished fence.
   void start_fence(const Floor& floor, bool is_first_login);
-  /// Follows a block. Nothing waits for the witnesses: only a rolled-back device needs them for it.
-  /// One that is not urgent reaches the witnesses with their next regular directive.
-  void add_detail(const Floor& floor, bool is_urgent);
+  /// Follows a revocation or an `invisible`. Only a rolled-back device needs the witnesses for it.
+  void add_detail(const Floor& floor);
   /// Returns whether the command has taken effect.
   bool apply_command(const proto::RosterCommand& command);
   RosterEvents take_events() { return std::exchange(events_, {}); }

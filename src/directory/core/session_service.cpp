@@ -18,6 +18,13 @@ using Request = proto::SessionRequest;
 /// unit, one for each list change, and one for this many entries of the account's lists.
 constexpr std::size_t list_entries_per_work_unit = 200;
 
+/// Covers the retransmission of one lost directive.
+constexpr Duration witness_hold_max = 1500ms;
+/// The last report may arrive at any front end.
+constexpr Duration witness_poll_interval = 10ms;
+/// Of one front end. The replies beyond them do not wait.
+constexpr std::size_t held_replies_max = 512;
+
 SessionService::Outcome require_account(std::optional<proto::Response> response) {
   return response ? SessionService::Outcome(std::move(*response))
                   : tl::unexpected(Failure{ErrorCode::unknown_user});
@@ -491,7 +498,7 @@ void SessionService::answer_request(TimePoint now, const PendingSessionRequest& 
         pending.requester, {row->write_sequence > request.sequence() ? ErrorCode::outcome_unknown
                                                                      : ErrorCode::unknown_user});
   } else {
-    send_outcome(pending, evaluate_request(now, pending, *row));
+    send_witnessed_outcome(now, pending, evaluate_request(now, pending, *row));
   }
 }
 
@@ -506,11 +513,49 @@ void SessionService::answer_restored_request(TimePoint now, const PendingSession
               row.get_epoch() == epoch)) {
     // A permit counts only if the log has recorded it.
     if (!pending.is_write_withheld) {
-      send_outcome(pending, evaluate_request(now, pending, row));
+      send_witnessed_outcome(now, pending, evaluate_request(now, pending, row));
     }
   } else {
     context_.sender.send_failure(pending.requester, {ErrorCode::stale_state});
   }
+}
+
+// A state directory that is rolled back forgets the change, which only the witnesses can tell it
+// without the directory. Absent witnesses must not stop a revocation, so the wait is bounded.
+void SessionService::send_witnessed_outcome(TimePoint now, const PendingSessionRequest& pending,
+                                            Outcome outcome) {
+  const Request& request = pending.request;
+  const bool is_witnessed = has_revocation(request.change_lists()) ||
+                            (request.has_store_presence() &&
+                             request.chosen_presence() == to_underlying(Presence::invisible) &&
+                             context_.rosters.try_admit_presence_update(now));
+  const std::uint64_t position = context_.state.get_rosters().get_journal().get_position();
+  if (!is_witnessed || context_.rosters.request_update(now, pending.session.user, position) ||
+      held_replies_.size() == held_replies_max) {
+    send_outcome(pending, outcome);
+    return;
+  }
+  if (held_replies_.empty()) {
+    poll_time_ = now + witness_poll_interval;
+  }
+  held_replies_.push_back({pending, std::move(outcome), position, now + witness_hold_max});
+}
+
+void SessionService::handle_timeout(TimePoint now) {
+  if (now < poll_timeout()) {
+    return;
+  }
+  poll_time_ = now + witness_poll_interval;
+  const auto lock = context_.state.lock_for_reading();
+  std::erase_if(held_replies_, [&](const HeldReply& held) {
+    const bool is_due =
+        context_.rosters.request_update(now, held.pending.session.user, held.position) ||
+        now >= held.deadline;
+    if (is_due) {
+      send_outcome(held.pending, held.outcome);
+    }
+    return is_due;
+  });
 }
 
 void SessionService::send_outcome(const PendingSessionRequest& pending, const Outcome& outcome) {

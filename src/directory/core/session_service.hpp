@@ -21,8 +21,19 @@ class SessionService {
 
   void handle_request(TimePoint now, PendingSessionRequest pending);
   void answer_request(TimePoint now, const PendingSessionRequest& pending);
+  void handle_timeout(TimePoint now);
+  TimePoint poll_timeout() const { return held_replies_.empty() ? no_deadline : poll_time_; }
 
  private:
+  /// The reply to a revocation or an `invisible`, until the witnesses have that change.
+  struct HeldReply {
+    PendingSessionRequest pending;
+    Outcome outcome;
+    /// Of the journal of floors.
+    std::uint64_t position = 0;
+    TimePoint deadline;
+  };
+
   void handle_telemetry_report(TimePoint now, const PendingSessionRequest& pending);
   /// Returns whether the log, as far as this replica has applied it, takes the session's commands.
   bool is_session_accepted(const PendingSessionRequest& pending) const;
@@ -51,6 +62,8 @@ class SessionService {
 
   void answer_restored_request(TimePoint now, const PendingSessionRequest& pending,
                                const SessionRow& row);
+  /// As send_outcome, but it may hold the reply. The caller holds the state's lock.
+  void send_witnessed_outcome(TimePoint now, const PendingSessionRequest& pending, Outcome outcome);
   /// Also to the copies of `pending`.
   void send_outcome(const PendingSessionRequest& pending, const Outcome& outcome);
   void send_reply(const Requester& requester, const Outcome& outcome) const;
@@ -76,6 +89,8 @@ class SessionService {
   RoleReportService role_reports_{context_};
   AnswerChecker answer_checker_{context_};
   ProposalTable proposals_;
+  std::vector<HeldReply> held_replies_;
+  TimePoint poll_time_;
   SessionLimiters& limiters_;
   TelemetryCollector& telemetry_;
 };

@@ -94,6 +94,9 @@ witness::Inquiry WitnessClient::make_confirmation(const crypto::Ticket& ticket,
   if (is_deferrable) {
     std::ranges::copy(witness::deferrable_nonce_prefix, nonce.begin());
   }
+  if (device.has_unstored_choice) {
+    std::ranges::copy_backward(witness::unstored_choice_nonce_suffix, nonce.end());
+  }
   const witness::Question question{witness::Purpose::confirmation,
                                    nonce,
                                    session,
@@ -262,7 +265,8 @@ void WitnessClient::handle_deadline(TimePoint now, RequestIterator request) {
     requests_.push_back(
         {.inquiry = make_confirmation(
              request->inquiry.proof.value().ticket,
-             {question.list_version, question.installation_tag, question.invisibility_version}),
+             {question.list_version, question.installation_tag, question.invisibility_version,
+              witness::has_unstored_choice(question)}),
          .deadline = send_time + command_timeout,
          .send_time = send_time,
          .repetition_count = *count + 1});

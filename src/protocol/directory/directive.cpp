@@ -11,17 +11,19 @@ namespace {
 constexpr std::string_view directive_label = "cedarline directive";
 constexpr std::string_view report_label = "cedarline witness report";
 constexpr std::size_t body_offset = wire::header_size + sizeof(crypto::Signature);
-constexpr std::size_t report_base_size_max = 72;
+constexpr std::size_t report_base_size_max = 74;
+constexpr std::size_t choice_size = 20;
 constexpr std::size_t fence_result_size_max = 10 + fence_parties_max * sizeof(std::uint64_t);
 constexpr std::size_t padding_header_size = 3;
 static_assert(body_offset + report_base_size_max + directive_fences_max * fence_result_size_max +
                   padding_header_size <=
               datagram_size_max);
+static_assert(report_choices_max * choice_size <= directive_fences_max * fence_result_size_max);
 constexpr std::size_t floors_size_max = 990;
 /// With its detail, and the growth of the lists' headers.
 constexpr std::size_t floor_size_max = 39;
 /// The other fields of a directive, and those of a page.
-constexpr std::size_t directive_base_size_max = 110;
+constexpr std::size_t directive_base_size_max = 112;
 static_assert(body_offset + directive_base_size_max + floors_size_max <= datagram_size_max);
 static_assert(directive_fences_max * floor_size_max <= floors_size_max);
 
@@ -107,7 +109,8 @@ std::vector<Floor> list_floors(const proto::Floors& floors) {
 wire::Writer encode_directive(const crypto::Suite& suite, const crypto::SigningKeyPair& ticket_keys,
                               const crypto::PublicKey& member_key, proto::Directive directive) {
   const std::size_t report_size =
-      report_base_size_max + directive.fences().users_size() * fence_result_size_max;
+      report_base_size_max + directive.fences().users_size() * fence_result_size_max +
+      (directive.has_first_choice_user() ? report_choices_max * choice_size : 0);
   if (const std::size_t size = directive.ByteSizeLong(); size < report_size) {
     directive.mutable_padding()->resize(report_size - size);
   }

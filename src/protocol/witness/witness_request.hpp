@@ -35,6 +35,15 @@ inline bool is_deferrable(const Inquiry& inquiry) {
                                      inquiry.question.nonce.begin());
 }
 
+/// The nonce of a confirmation ends with these bytes if its invisibility version stands for an
+/// `invisible` that the directory has not stored. The device's signature covers the nonce.
+inline constexpr ByteArray<6> unstored_choice_nonce_suffix{'h', 'i', 'd', 'd', 'e', 'n'};
+
+inline bool has_unstored_choice(const Question& question) {
+  return std::equal(unstored_choice_nonce_suffix.rbegin(), unstored_choice_nonce_suffix.rend(),
+                    question.nonce.rbegin());
+}
+
 void write_inquiry(wire::Writer& writer, const Inquiry& inquiry);
 std::optional<Inquiry> read_inquiry(wire::Reader& reader);
 

@@ -119,6 +119,14 @@ TEST_F(RosterHandoverTest,
   EXPECT_TRUE(try_sign_in("ann", 10min));
 }
 
+// journal/decisions/witness-limits.md
+TEST_F(RosterHandoverTest, ExpectedFailureRestoreWithoutAnyTraceWaitsForTheWitnesses) {
+  const auto backup = cluster.create_backup();
+  add_roster();
+  cluster.restore_backup(backup);
+  EXPECT_FALSE(try_sign_in("ann", 1min) && count_earlier_vouchers() > 0);
+}
+
 TEST_F(RosterHandoverTest, OneReplicasRecordNamesTheSuccessor) {
   add_roster();
   const auto backup = cluster.create_backup();

@@ -1,8 +1,11 @@
 // A restarted device, and the witnesses of a pool that is large enough for a roster.
+#include <ranges>
+
 #include <gtest/gtest.h>
 
 #include "command_world.hpp"
 #include "protocol/directory/datagram_type.hpp"
+#include "protocol/directory/directive.hpp"
 
 namespace cedarline::test {
 namespace {
@@ -357,14 +360,98 @@ TEST_F(RolledBackChoiceTest, VisibleChoiceThatTheDirectoryHasMissedOutlastsResta
   EXPECT_EQ(get_shown_presence(), Presence::away);
 }
 
-// journal/decisions/rolled-back-privacy.md
-TEST_F(RolledBackChoiceTest, ExpectedFailureWitnessesThatJoinedLaterKnowOfARemoval) {
+TEST_F(RolledBackChoiceTest, WitnessesThatJoinedLaterKnowOfARemoval) {
   snapshot = ann->records;
   ASSERT_EQ(get_outcome(ann->run_command({remove_contact, "bob"})), ok);
   stop_ann();
   replace_witnesses();
   kill_replicas();
   expect_hidden_after_rollback();
+}
+
+TEST_F(RolledBackChoiceTest, WitnessesThatJoinedLaterKnowOfTheSecondInvisibleChoice) {
+  choose_presence(Presence::invisible);
+  choose_presence(Presence::away);
+  snapshot = ann->records;
+  choose_presence(Presence::invisible);
+  stop_ann();
+  replace_witnesses();
+  kill_replicas();
+  expect_hidden_after_rollback();
+}
+
+TEST_F(RolledBackChoiceTest, WitnessesThatJoinedLaterKnowOfARemovalAfterARestore) {
+  cluster.restore_backup(cluster.create_backup());
+  network.run_for(3min);
+  ASSERT_EQ(get_outcome(ann->run_command({list_contacts})), ok);
+  network.run_for(1min);
+  snapshot = ann->records;
+  ASSERT_EQ(get_outcome(ann->run_command({remove_contact, "bob"})), ok);
+  stop_ann();
+  replace_witnesses();
+  kill_replicas();
+  expect_hidden_after_rollback();
+}
+
+TEST_F(RolledBackChoiceTest, RemovalHoldsIfTheDirectoryFailsWithItsReply) {
+  snapshot = ann->records;
+  ASSERT_EQ(get_outcome(ann->run_command({remove_contact, "bob"})), ok);
+  kill_replicas();
+  stop_ann();
+  expect_hidden_after_rollback();
+}
+
+TEST_F(RolledBackChoiceTest, ChoiceHoldsIfTheDirectoryFailsRightAfterIt) {
+  snapshot = ann->records;
+  ASSERT_EQ(get_outcome(ann->run_command({.kind = set_presence, .presence = Presence::invisible})),
+            ok);
+  ASSERT_TRUE(network.run_until(
+      [this] {
+        return get_account("ann").attributes.chosen_presence() ==
+               to_underlying(Presence::invisible);
+      },
+      1s));
+  network.run_for(200ms);
+  kill_replicas();
+  stop_ann();
+  expect_hidden_after_rollback();
+}
+
+class UnheardRevocationTest : public RolledBackChoiceTest {
+ protected:
+  void drop_directives_until(TimePoint end_time) {
+    network.filter = [this, end_time](const Packet& packet) {
+      return network.now >= end_time ||
+             !directory::has_type(packet.datagram, directory::DatagramType::directive);
+    };
+  }
+
+  void expect_no_ring_after_block_and_rollback() {
+    snapshot = ann->records;
+    ASSERT_EQ(get_outcome(ann->run_command({block_user, "bob"})), ok);
+    kill_replicas();
+    stop_ann();
+    ann->records = snapshot;
+    ann->start_process();
+    network.run_for(20s);
+    EXPECT_NE(get_outcome(bob->run_command({call, "ann"})), ok);
+  }
+};
+
+TEST_F(UnheardRevocationTest, BlockIsAcknowledgedOnlyAfterALostDirectiveIsRepeated) {
+  drop_directives_until(network.now + 500ms);
+  expect_no_ring_after_block_and_rollback();
+}
+
+TEST_F(UnheardRevocationTest, BlockSucceedsWithoutTheWitnesses) {
+  drop_directives_until(no_deadline);
+  EXPECT_EQ(get_outcome(ann->run_command({block_user, "bob"})), ok);
+}
+
+// journal/decisions/rolled-back-privacy.md
+TEST_F(UnheardRevocationTest, ExpectedFailureBlockThatReachesNoWitnessHolds) {
+  drop_directives_until(no_deadline);
+  expect_no_ring_after_block_and_rollback();
 }
 
 TEST_F(WitnessedRestartTest, DeviceWithABlockRingsForOtherCallers) {
