@@ -92,7 +92,8 @@ void CommandQueue::add_command(TimePoint now, CommandId id, Command command,
   } else if (state_->waiting.size() >= waiting_commands_max && !is_session_change(command.kind)) {
     context_.fail_command(id, make_queue_full_error().value());
   } else {
-    if (needs_directory(command.kind)) {
+    if (needs_directory(command.kind) ||
+        (command.kind == call && session_.is_certificate_revoked())) {
       session_.expedite_resume(now);
     }
     state_.get_mutable().waiting.push_back(
@@ -182,7 +183,7 @@ bool CommandQueue::is_waiting_for_sign_in(CommandKind kind) const {
          ((session_.get_password_sign_in_user() != nullptr &&
            (needs_directory(kind) || !session_.has_interim_session())) ||
           (needs_directory(kind) && session_.is_replacement_open(/*needs_directory=*/true)) ||
-          (kind == call && session_.is_awaiting_fence()) ||
+          (kind == call && session_.is_certificate_revoked()) ||
           (kind == set_presence && session_.is_signing_in() && !session_.is_session_reported()));
 }
 

@@ -215,8 +215,9 @@ void IncomingCall::update_stage(Schedule& schedule) {
       schedule.is_due(answer_time_ + command_timeout)) {
     end_ring(now, call::EndState::CONNECTION_LOST);
   }
-  // A replayed invite costs the directory one request.
-  if (get_stage() != Stage::ended &&
+  // A replayed invite costs the directory one request. A permit for a session that will not ring
+  // again would only delay the grant of its replacement.
+  if (get_stage() != Stage::ended && context.directory.get_ring_hold_end() != no_deadline &&
       (is_new_ || connection->is_confirmed() || !permits_.has_requested())) {
     permits_.renew_permit(schedule, connection->get_dial_age(now), connection->get_queue_delay());
   }

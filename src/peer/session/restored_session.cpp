@@ -192,17 +192,9 @@ void Session::handle_token_adopted(TimePoint now) {
   }
 }
 
-bool Session::try_end_session(TimePoint now) {
-  if (active_ && (has_grant() ? is_session_in_use() : call_party_ || is_dialling_)) {
-    return false;
-  }
-  may_restore_session_ = false;
-  if (active_) {
-    // The resume may still be granted, so a command that has waited for it gets no final error.
-    queue_.discard_requests(now, ErrorCode::unavailable);
-    replace_session(now);
-  }
-  return true;
+// The requests of a restored session wait for the grant.
+bool Session::is_session_busy() const {
+  return active_ && (has_grant() ? is_session_in_use() : call_party_ || is_dialling_);
 }
 
 // The expiry of this device's own certificate raises the witnesses' floor too. The replacement
@@ -282,7 +274,7 @@ bool Session::is_replacement_open(bool needs_directory) const {
   const bool expects_replacement =
       has_grant() || (record.certificate &&
                       (record.certificate->needs_replacement || record.next_token_nonce != 0));
-  return is_replacement_due() ||
+  return is_replacement_due() || (needs_directory && sign_in_.is_replacement_sent()) ||
          (expects_replacement &&
           (needs_directory ? sign_in_.is_resume_unsettled() : sign_in_.is_resume_attempt_open()));
 }
@@ -292,10 +284,14 @@ TimePoint Session::get_replacement_hold_end(TimePoint arrival_time) const {
   if (!active_) {
     return no_deadline;
   }
-  return is_replacement_due() ? arrival_time + ring_hold_duration : get_ring_hold_end();
+  return is_replacement_due() ? arrival_time + ring_hold_duration : get_attempt_hold_end();
 }
 
 TimePoint Session::get_ring_hold_end() const {
+  return sign_in_.is_replacement_sent() ? no_deadline : get_attempt_hold_end();
+}
+
+TimePoint Session::get_attempt_hold_end() const {
   return sign_in_.is_resume_attempt_open() && is_replacement_open(/*needs_directory=*/false)
              ? sign_in_.get_attempt_deadline() - command_timeout + ring_hold_duration
              : TimePoint::min();
@@ -340,7 +336,7 @@ void Session::update_replacement(TimePoint now) {
   if (is_replacement_due()) {
     sign_in_.start_resume(now);
   } else if (has_grant() && sign_in_.is_resuming() && !sign_in_.is_resume_attempt_open() &&
-             is_session_in_use()) {
+             !sign_in_.is_replacement_sent() && is_session_in_use()) {
     sign_in_.cancel_sign_in(now);
   }
 }

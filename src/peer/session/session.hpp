@@ -68,7 +68,8 @@ class Session final : public overlay::Component,
   /// Returns whether the replacement of the certificate is about to end the granted session. A
   /// command that `needs_directory` also waits after an unanswered attempt.
   bool is_replacement_open(bool needs_directory) const;
-  bool is_awaiting_fence() const { return sign_in_.is_awaiting_fence(); }
+  /// Only the replacement in progress then lets the device dial.
+  bool is_certificate_revoked() const { return sign_in_.is_certificate_revoked(); }
   /// Returns until when an open replacement delays a command that needs no directory.
   TimePoint get_replacement_hold_end(TimePoint arrival_time) const;
   /// A replacement waits until the dial has ended.
@@ -277,7 +278,9 @@ class Session final : public overlay::Component,
                                std::uint64_t token_nonce);
   void handle_token_adopted(TimePoint now) override;
   bool may_have_session() const override { return active_ || may_restore_session_; }
-  bool try_end_session(TimePoint now) override;
+  bool is_session_busy() const override;
+  /// Of the open attempt of a replacement; otherwise TimePoint::min().
+  TimePoint get_attempt_hold_end() const;
   void require_replacement();
   bool is_session_in_use() const;
   bool is_replacement_due() const;

@@ -430,7 +430,8 @@ void SignIn::send_resume(TimePoint now) {
       .device_key = progress_->certified_keys.public_key,
       .installation_id = record.installation_id};
   progress_->token_nonce = record.token_nonce;
-  progress_->is_revocation = stored && stored->needs_replacement && owner_.may_have_session();
+  progress_->is_revocation = stored && stored->needs_replacement && owner_.may_have_session() &&
+                             !progress_->is_replacement_sent;
   if (progress_->is_revocation) {
     request.login_epoch = directory::revocation_login_epoch;
   }
@@ -655,7 +656,7 @@ std::optional<ErrorCode> SignIn::accept_challenge(TimePoint now, const Directory
   return std::nullopt;
 }
 
-// The replacement may commit at any later time, so no session outlasts its first transmission
+// The replacement may commit at any later time, so no call starts after its first transmission
 // (models/replacements.pml).
 std::optional<ErrorCode> SignIn::accept_revocation(TimePoint now, const DirectoryAnswer& answer) {
   // A directory of version 0.3 has taken the request for a replacement.
@@ -669,10 +670,11 @@ std::optional<ErrorCode> SignIn::accept_revocation(TimePoint now, const Director
   progress_->token = wire::Reader(as_byte_view(response->challenge().admission_token()))
                          .read<directory::AdmissionToken>();
   const Duration retry_after = response->challenge().hold_ms() * 1ms;
-  progress_->is_awaiting_fence = retry_after > Duration{};
-  if (progress_->is_awaiting_fence) {
+  progress_->is_certificate_revoked = true;
+  if (retry_after > Duration{}) {
     fail_attempt(now, {ErrorCode::unavailable, retry_after}, fence_wait_message);
-  } else if (owner_.try_end_session(now)) {
+  } else if (!owner_.is_session_busy()) {
+    progress_->is_replacement_sent = true;
     send_resume(now);
   } else {
     fail_attempt(now, {ErrorCode::unavailable, postponement_interval},

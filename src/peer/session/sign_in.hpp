@@ -42,9 +42,8 @@ class SignIn {
     virtual bool is_resume_postponed() const { return false; }
     /// Returns whether the device has a session, or is about to restore one.
     virtual bool may_have_session() const { return false; }
-    /// Ends the session, which a replacement would end at an unknown time. Returns false if it is
-    /// in use.
-    virtual bool try_end_session(TimePoint /*now*/) { return true; }
+    /// Returns whether a replacement would end a call, or fail a request.
+    virtual bool is_session_busy() const { return false; }
     /// Returns whether a session is searching for attachments, or has them.
     virtual bool has_attachment_search() const { return false; }
     /// Adds what a restored session has done since the resume began.
@@ -74,8 +73,10 @@ class SignIn {
   bool is_in_progress() const { return progress_ != nullptr; }
   bool is_resuming() const { return progress_ && progress_->is_resume(); }
   bool is_resume_attempt_open() const { return is_resuming() && progress_->is_attempt_open; }
-  /// Returns whether a replacement waits for the fence of the certificate, which dials no more.
-  bool is_awaiting_fence() const { return progress_ && progress_->is_awaiting_fence; }
+  /// Returns whether the directory has answered the first step of the replacement in progress.
+  bool is_certificate_revoked() const { return progress_ && progress_->is_certificate_revoked; }
+  /// Returns whether its second step may commit, which ends the session at an unknown time.
+  bool is_replacement_sent() const { return progress_ && progress_->is_replacement_sent; }
   /// Requires an open attempt.
   TimePoint get_attempt_deadline() const { return progress_->timer; }
   /// Returns by when the latest grant must be reported.
@@ -183,7 +184,8 @@ class SignIn {
     std::uint64_t token_nonce = 0;
     /// That request is the first step of a replacement.
     bool is_revocation = false;
-    bool is_awaiting_fence = false;
+    bool is_certificate_revoked = false;
+    bool is_replacement_sent = false;
     std::shared_ptr<PasswordProofs> proofs;
     bool uses_token = false;
     /// Until the directory has accepted the token, which precedes the challenge.

@@ -129,6 +129,23 @@ TEST_F(ReplacementCallTest, CallThatRingsWhileTheDirectoryIsSilentOutlastsItsLat
   expect_call_to_last_and_replacement_to_follow();
 }
 
+TEST_F(ReplacementCallTest, OutageBetweenTheTwoStepsKeepsTheSession) {
+  network.filter = [this](const Packet& packet) {
+    return get_stored_login_epoch() == 1 || !cluster.is_replica(packet.destination.address) ||
+           (packet.source != ann_->host.address &&
+            wire::parse_header(packet.datagram)->family != wire::Family::tunnel);
+  };
+  ASSERT_EQ(get_outcome(ann_->run_command(make_password_change(password, "new"))), ok);
+  network.run_for(2min);
+  ASSERT_EQ(get_stored_login_epoch(), 2);
+  EXPECT_TRUE(ann_->get_status().is_signed_in);
+  EXPECT_EQ(bob_->run_command({list_contacts}).contacts.at(0).presence, Presence::online);
+  EXPECT_EQ(get_outcome(ann_->run_command({.kind = set_presence, .presence = Presence::away})), ok);
+  network.filter = nullptr;
+  EXPECT_EQ(get_outcome(ann_->run_command({call, "bob"})), ok);
+  EXPECT_EQ(get_login_epoch(ann_->get_status().epoch), 2);
+}
+
 TEST_F(ReplacementCallTest, DeviceRingsWhileItsCertificateIsBeingFenced) {
   ASSERT_NO_FATAL_FAILURE(change_password_after_witness_permit());
   EXPECT_TRUE(ann_->get_status().is_signed_in);
