@@ -32,7 +32,7 @@ Most figures are from a busy machine, or from simulations of 3,000 to 6,000 clie
 - A pool that dies while its candidates are paused is replaced up to 30 s later. A client that can receive but not send notices that after 4 s, not 1.5. In a wave of logins, notices arrive up to 1 s later.
 - The four recovery scenarios keep their bounds on failed calls, but [recover more slowly](results/overload-side-by-side.md#simulated-recovery): callable up to 0.7 s later at p95, and `flash-storm`'s presence lags by up to 71 s. Their short forms can exceed 0.5%.
 - Not seen to fail without their fix: `SendBudgetTest`, `ReplacementBudgetTest`, `AppendLimitTest`, the deferral tests, and some tests of `LoginWave`, requests and alerts. The packed UDP batches and the hello loop have no test.
-- The flash has an expected failure only for its TCP connections. Open without a test: its witnesses' limit, three remainders of fixes in the known issues, and [a refusal against a device's own login](bugs/queued-sign-in-waits-for-earlier-writes.md).
+- The flash has an expected failure only for its TCP connections. Open without a test: its witnesses' limit.
 - Untraced: a first ring after 72 s in `real-morning`; a missed call without an event; an uplink estimator that does not yield behind a 100 ms buffer at 90% cross traffic.
 
 ## State of 0.4
@@ -94,8 +94,7 @@ Seen once, or only read:
 - In simulations by an outside generator, 3 of 10 seeds broke a promise: a late reply and a late end of a session, both on supernodes with at most 1% of a core, and a stranger's ring at an invisible user. That was probably [a ring during the setup](bugs/invisible-during-setup-rings-for-stranger.md), since fixed; the seed was not rerun.
 - A failed write of the roster record is not repeated. After `--witness-leases none`, a second `restore` may skip a wait. Shards never merge.
 - Peers that return to 0.3 exit, which can block takeovers.
-- A switch of users can hold back `ringing` and the replies of call controls for 4.5 s.
-- An `answer` that `sign_out` follows at once is listed as missed. On a terminal, `hang_up` after a refused dial misses the live call.
+-
 - By reading, a key renewal ignores sessions with an expired certificate, and witnesses do not protect their `invisible`.
 - Password hashes that have timed out keep a core busy.
 

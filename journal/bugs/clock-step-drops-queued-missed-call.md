@@ -6,8 +6,10 @@
 
 **Cause.** `MissedCallReporter` stores only wall-clock times, and does not rewrite them after a step.
 
-**Fix.** A report also stores its time on the boot clock, and the record that clock's id. Within one boot, that time is used. An exit rewrites the queue, so the next boot has the corrected wall clock's times.
+**Fix.** A report also stores its time on the boot clock, and the record that clock's id. Within one boot, that time is used. While reports are queued, the peer checks its wall clock every 5 s, and rewrites them after a step. So does an exit. The next boot then has the corrected times.
 
-**Cost.** One write at an exit with queued reports. A power loss between the correction and the next write still misdates them.
+**Cost.** One write for each step, and at an exit with queued reports.
 
-**Test.** `MissedCallTest.QueuedReportKeepsItsDateAfterACorrectionOfTheWallClock`.
+**The limit.** A step that a power loss follows before any write, or one while the machine is off, leaves the disk and the clocks of a run without it whose downtime differs by that step. No design can tell the two apart.
+
+**Tests.** `MissedCallTest.QueuedReportKeepsItsDateAfterACorrectionOfTheWallClock`, and `QueuedReportKeepsItsDateAfterACorrectionAndAPowerLoss`, which failed without the check.

@@ -24,4 +24,12 @@ Resuming after any resume's tag would make a real takeover wait for a sign-in sl
 `ResumedCopyIsNoTakeover` and `ResumedCopyIsNoTakeoverAfterAPasswordChangeAndARestart` failed before. `ResumeOfAnotherDevicesLoginIsATakeover` guards the other side.
 Six tests that expected `superseded` from the original now expect `stale_state`. A model that did not write that change reviewed it.
 
-The original still reports `superseded` if its first news is that the copy has also changed the password, or comes from witnesses, who know only that another installation holds a later epoch.
+## News from witnesses
+
+A floor names an installation, and witnesses report a takeover if that is not the asking device's. A replacement named its own, the copy's. It now names the one whose certificate it revokes, under the log rules of 0.4.
+`OriginalOfAResumedCopyIsNotSuperseded` was written after that change, and not seen to fail.
+
+## What remains
+
+The original reports `superseded` if its first news is that the copy has also changed the password: `ExpectedFailureCopyThatHasChangedThePasswordIsNoTakeover`. The row then has another owner, installation and generation, as after a login.
+Telling the two apart takes the installation of the login beside that of the last replacement, in the store, in refusals and in notices. That was not built: the original needs the new password either way.

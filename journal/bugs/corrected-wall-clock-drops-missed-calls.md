@@ -5,8 +5,14 @@
 **Cause.** A dial's date was compared with the change's, which lay in the future. The date of a name's new owner had the same effect.
 
 **Fix.** A change that is dated over 2 s after the report itself has a wrong date, and counts as earlier than a dial of the last two minutes. It applies to log entries with the rules of version 0.4.
-The log clock was considered, and not used: it loses an unknown time at each era, and the stored changes of version 0.3 have none.
 
-**What remains.** While the wrong date lies ahead, a report that is over two minutes late is still dropped, because listing it could show an excluded caller. So is a call that ends just as the clock reaches that date.
+That still dropped a report that was over two minutes late. So each list change now also stores its date on the log clock, which decides within one era. It takes up to 13 bytes more.
 
-**Test.** `MissedCallTest.ChangesUnderAFastWallClockHideNoCallAfterItsCorrection`. `ExpectedFailureLateReportIsListedAfterTheWallClockIsSetBack` shows what remains.
+**Tests.** `MissedCallTest.ChangesUnderAFastWallClockHideNoCallAfterItsCorrection`, and `CorrectedClockTest.LateReportIsListedAfterTheWallClockIsSetBack`, which was the expected failure.
+
+## What remains
+
+After a reboot of all replica hosts, an unknown time is missing from the log clock. With a wrong wall clock too, a dial before the change and one after it give the same report and the same store, for downtimes that differ.
+The report is dropped, because listing it could show an excluded caller: `ExpectedFailureLateReportIsListedAfterARebootOfAllHostsToo`.
+
+The date of a name's new owner, and a change that version 0.3 stored, have only the wall clock. The first could have a log date too; that was not built.

@@ -4,8 +4,10 @@
 
 **Cause.** `RequestQueue::can_join_batch` merges both changes into one write, and `InboxStore::apply_list_changes` sees only the lists after it.
 
-**Fix.** Under the log rules of 0.4, a change that the same write reverses also erases that user's request, or withdraws the writer's own. Never batching two changes of one user would be exact, but costs each of them a round trip, and leaves older clients wrong.
+**Fix.** Under the log rules of 0.4, each change of a write sends or closes its request as it is applied. Never batching two changes of one user would be exact too, but costs each of them a round trip, and leaves older clients wrong.
 
-**What remains.** `block_user`, `add_contact` and `unblock_user` of one user in one batch send a request, which they do not one at a time.
+A first fix looked for changes that the same write reverses. It missed `block_user`, `add_contact` and `unblock_user` of one user, which sent a request.
 
-**Tests.** The three `Pipelined` tests of `RequestClosureTest`.
+**Cost.** A write reads its user's inbox for each addition, not once. That was not measured.
+
+**Tests.** The four `Pipelined` tests of `RequestClosureTest`, and `InboxModelTest`.

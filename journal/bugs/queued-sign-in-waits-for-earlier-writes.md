@@ -11,5 +11,5 @@ the lists are stored. Its own refusal, which is already due, was buffered behind
 
 **Test.** `CommandOrder.QueuedSignInDoesNotWaitForTheWritesOfAnEarlierOneThatRetries`, which got its reply after 6 s without the fix.
 
-**Also seen, and not fixed.** Seed 1372 ends signed out, where the model expects a session. A sign-in commits, cannot store its record, and is signed out. Two further `sign_in` commands, the first with a wrong password, had been queued before that commit.
-The last is refused with `login_order_unknown`, although no other device exists. Repeating it should work. Not traced further.
+**Also seen.** Seed 1372 ended signed out, where the model expects a session. A sign-in commits, cannot store its record, and is signed out. Two further `sign_in` commands, the first with a wrong password, had been queued before that commit.
+The last was refused with `login_order_unknown`, although no other device exists. A device now [follows its own login without a date](K4.md#the-devices-own-login). The seed had passed before that change, under a shifted random stream.

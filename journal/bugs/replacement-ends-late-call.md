@@ -14,8 +14,8 @@
 
 A restored session whose old token is refused adopts the pending one, as the resume does. Only a refusal of that one ends it.
 
-The replacement has two steps. The first lets the certificate [expire](snapshot-dials-after-password-change.md), which ends no call whenever it commits, and is answered once its fence has finished. The device then ends its session, unless a call has begun, and sends
-the replacement. That keeps the expiry's login epoch, and fences it again, so that the parties of a copy's call get their notices. `models/replacements.pml` was written first, and has three variants that fail.
+The replacement has two steps. The first lets the certificate [expire](snapshot-dials-after-password-change.md), which ends no call whenever it commits, and is answered once its fence has finished. Unless a call has begun, the device then sends
+the replacement, and starts no further call. That keeps the expiry's login epoch, and fences it again, so that the parties of a copy's call get their notices. `models/replacements.pml` was written first, and has three variants that fail.
 
 The directory now gives callers the location hint of a session whose certificate has expired. The witnesses' verdict on such a certificate no longer ends a call.
 
@@ -26,10 +26,13 @@ The directory now gives callers the location hint of a session whose certificate
 | The other end ignores a replacement | The call of a copy would go on too |
 | The first step as a session request | In a storm, the second could wait minutes for a sign-in slot without a certificate. As a resume, the first step takes the slot, and returns a token for the second |
 
-I had called the second row a limit of any design. It rested on one request doing both things.
+My first version ended the session before the second step. In a random storm, the directory died in that round trip, and the user had no presence for 67 s: `OutageBetweenTheTwoStepsKeepsTheSession`.
+A session that waits so requests no permit, which would delay its own grant by 3 s.
 
-**Cost.** One more round trip, log entry and fence for each password change. The device has no session for the second step, about two round trips; if the directory fails in that time, it is uncallable until the directory returns. Before,
-the same held from the commit to the grant. A directory of 0.3 takes the first step for the whole replacement.
+An earlier entry called the second row a limit of any design. It rested on one request doing both things.
+
+**Cost.** One more round trip, log entry and fence for each password change. If the directory fails between the expiry and the grant, the device is uncallable until the directory returns, as it was before
+between the commit and the grant. A directory of 0.3 takes the first step for the whole replacement.
 
 **Tests.** `ReplacementCallTest`: `CallOutlastsTheRecoveryOfAnUnacknowledgedChange`, `CallThatRingsWhileTheDirectoryIsSilentOutlastsItsLateAnswer` and `DeviceRingsWhileItsCertificateIsBeingFenced` failed before.
 The scenario drops no call on eight seeds.

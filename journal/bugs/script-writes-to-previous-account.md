@@ -12,8 +12,9 @@ knowledge of it. A console submits a line long after it was written, and kept a 
 refuses them. With a backlog of over 32 KiB the writer may be blocked, so every command up to the next `sign_in` counts.
 A malformed `sign_in` reaches the queue as an invalid one.
 
-A line that is written after the reply cannot be told from a reaction to it, and still belongs to the remaining session.
+A script that sleeps, or is fed slowly, wrote its lines after the reply, and they still went to the remaining session. Now every line of a text script counts as pipelined.
+On a terminal and in JSON, such a line is how a person or a program reacts to the refusal, and belongs to the remaining session. No rule can tell it from one whose writer has ignored the reply.
 
-**Test.** `test_commands_after_a_refused_sign_in_spare_the_previous_user` failed before the fix.
+**Test.** `test_commands_after_a_refused_sign_in_spare_the_previous_user` and `test_line_that_a_script_writes_after_the_refusal_spares_the_previous_user` failed before their fixes.
 
 **Cost.** One field of the library, and one system call for each JSON request.

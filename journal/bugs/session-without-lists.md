@@ -45,4 +45,8 @@ Two tests had passed by their random stream, and were changed. `BlockedContactSe
 Longer lists, or over 256 entries through a tunnel, could not arrive within the sign-in's 5 s on a slow path. The sign-in does not wait for them, since its user could not call meanwhile:
 `ExpectedFailureDeviceWithoutItsLongListsSeesAndShowsPresence`.
 
+**Why no design keeps everything here.** A list of 5,000 names is over 40 kB, which a path of 64 kbit/s cannot deliver in 5 s. Only the directory knows it. So a sign-in there is either refused, or succeeds before the device knows its contacts,
+and the directory can fail at that moment. The device then cannot see their presence. Refusing would keep this promise by taking the calls away too.
+That does not cover the device's own presence, which needs only its key, nor faster paths. Neither was attempted.
+
 Nor does an attempt that follows such a timeout. A kill just after the reply [no longer loses the lists](kill-after-sign-in-loses-lists.md).

@@ -20,8 +20,7 @@ clients wait for 500 sign-in slots a second, and 10% of calls failed. Without a 
 | The signing key of the ticket | Separate from the certified key | One key for both saves 32 of 359 bytes, but it would change within a process |
 
 A write of a replaced session is refused for certain only if the row proves that it was not applied. That used "the epoch is one higher".
-The row now keeps 10 bits of the previous counter, and a bit for a new login, in the 11 bits that the counter leaves. The proof is wrong only
-if a clone starts a multiple of 1,024 times while the write is open.
+The row now keeps 10 bits of the previous counter, and a bit for a new login, in the 11 bits that the counter leaves. That counter [saturates](../bugs/applied-write-refused-after-clone-starts.md).
 
 A resume erases the user's calls from the takeover table, which bounds notices. A restored session may have a call already, so its
 resume names the party, and the log records that call again in the same entry.

@@ -133,6 +133,19 @@ TEST_F(SessionEndCauseTest, ResumedCopyIsNoTakeoverAfterAPasswordChangeAndAResta
   expect_resumed_copy_to_cause_stale_state();
 }
 
+// journal/bugs/copy-supersedes-running-original.md
+TEST_F(SessionEndCauseTest, ExpectedFailureCopyThatHasChangedThePasswordIsNoTakeover) {
+  cut_off_peer(*device_);
+  WholePeer& copy = start_copy(device_->records);
+  CEDARLINE_CHECK(wait_until_signed_in(copy));
+  CEDARLINE_CHECK(!copy.run_command(make_password_change(password, "new")).error);
+  network.run_for(2min);
+  network.filter = nullptr;
+  device_->run_command({get_profile});
+  network.run_for(reply_deadline);
+  EXPECT_EQ(device_->count_events(EventKind::superseded), 0);
+}
+
 TEST_F(SessionEndCauseTest, SignOutOfACopyIsNoTakeover) {
   network.filter = [](const Packet& packet) {
     return !directory::has_type(packet.datagram, directory::DatagramType::resume_request) &&
