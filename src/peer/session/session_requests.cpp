@@ -329,8 +329,7 @@ void Session::store_presence(TimePoint now, Presence presence,
                              directory::InvisibilityVersion version) {
   if (active_) {
     active_->unstored_presence = presence;
-    active_->invisibility_version =
-        presence == Presence::invisible ? version : directory::InvisibilityVersion{};
+    active_->invisibility_version = version;
     if (presence == Presence::invisible && (!has_grant() || active_->presence_failure_count > 0)) {
       context_.broadcast.handle_change(now, overlay::Change::invisibility_unstored);
     }

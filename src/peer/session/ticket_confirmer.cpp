@@ -34,6 +34,7 @@ void TicketConfirmer::handle_change(TimePoint now, overlay::Change change) {
     failure_count_ = 0;
     request_time_ = no_deadline;
     is_deferrable_ = false;
+    unstored_version_.reset();
     overdue_time_ = now + resume_overdue_delay;
     is_attached_ = is_shown_ = has_asked_directory_ = is_validation_overdue_ = false;
   }
@@ -51,6 +52,9 @@ void TicketConfirmer::handle_change(TimePoint now, overlay::Change change) {
   } else if (change == user_blocked || change == invisibility_unstored) {
     request_time_ = std::min(request_time_, now + block_confirmation_delay);
     is_deferrable_ = false;
+    if (change == invisibility_unstored) {
+      unstored_version_ = privacy_.get_invisibility_version();
+    }
   }
 }
 
@@ -112,7 +116,8 @@ void TicketConfirmer::ask_witnesses(TimePoint now) {
   is_shown_ = true;
   const overlay::DeviceState device{privacy_.get_list_version(),
                                     directory::get_installation_tag(session_.get_installation_id()),
-                                    privacy_.get_invisibility_version()};
+                                    privacy_.get_invisibility_version(),
+                                    unstored_version_ == privacy_.get_invisibility_version()};
   const auto callback = [this, session_count = session_count_](TimePoint time,
                                                                const Result<>& result) {
     if (session_count == session_count_) {

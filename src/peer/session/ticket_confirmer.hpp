@@ -39,6 +39,8 @@ class TicketConfirmer final : public overlay::Component {
   TimePoint window_end_time_;
   /// Of the resume.
   TimePoint overdue_time_;
+  /// Of the last `invisible` that the directory may lack.
+  std::optional<directory::InvisibilityVersion> unstored_version_;
   /// Advances with each session, which voids the answer that is due to the previous one.
   std::uint32_t session_count_ = 0;
   std::uint16_t failure_count_ = 0;

@@ -281,7 +281,7 @@ TEST_F(RolledBackChoiceTest, ChoiceThatWasMadeWithoutTheDirectoryHolds) {
   expect_hidden_after_rollback();
 }
 
-TEST_F(RolledBackChoiceTest, ExpectedFailureChoiceThatOnlyTheWitnessesHaveHoldsAfterTheOutage) {
+TEST_F(RolledBackChoiceTest, ChoiceThatOnlyTheWitnessesHaveHoldsAfterTheOutage) {
   snapshot = ann->records;
   kill_replicas();
   choose_presence(Presence::invisible);
@@ -367,6 +367,39 @@ TEST_F(RolledBackChoiceTest, WitnessesThatJoinedLaterKnowOfARemoval) {
   replace_witnesses();
   kill_replicas();
   expect_hidden_after_rollback();
+}
+
+TEST_F(RolledBackChoiceTest, NextDeviceStartsWithAChoiceThatOnlyTheWitnessesHad) {
+  kill_replicas();
+  choose_presence(Presence::invisible);
+  stop_ann();
+  for (WholePeer& peer : peers | std::views::take(36)) {
+    restart_peer(peer);
+  }
+  cluster.restart_replicas();
+  network.run_for(20s);
+  EXPECT_EQ(add_user("ann").get_status().presence, Presence::invisible);
+}
+
+TEST_F(RolledBackChoiceTest, WitnessesDoNotUndoALaterVisibleChoice) {
+  kill_replicas();
+  choose_presence(Presence::invisible);
+  choose_presence(Presence::online);
+  int choice_report_count = 0;
+  bool is_reporting = false;
+  network.filter = [&](const Packet& packet) {
+    const auto report = directory::parse_witness_report(packet.datagram);
+    choice_report_count += report && report->has_unstored_choices() ? 1 : 0;
+    return is_reporting || !report || report->unstored_choices().empty();
+  };
+  cluster.restart_replicas();
+  network.run_for(1min);
+  is_reporting = true;
+  network.run_for(20s);
+  EXPECT_EQ(get_account("ann").attributes.chosen_presence(), to_underlying(Presence::online));
+  ASSERT_GT(std::exchange(choice_report_count, 0), 0);
+  network.run_for(20s);
+  EXPECT_EQ(choice_report_count, 0);
 }
 
 TEST_F(RolledBackChoiceTest, WitnessesThatJoinedLaterKnowOfTheSecondInvisibleChoice) {
