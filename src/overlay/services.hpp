@@ -352,6 +352,8 @@ class ContactService {
   virtual bool try_admit_caller(TimePoint /*now*/, UserId /*caller*/) { return true; }
   /// Returns true only if the current lists show that `user` is no contact, or is blocked.
   virtual bool is_known_stranger(UserId /*user*/) const { return false; }
+  /// Returns true only if they show that `user` is a contact, perhaps pending, and is not blocked.
+  virtual bool is_known_contact(UserId /*user*/) const { return false; }
 
   /// The call policy `contacts` blocks every other user, such as UserId{}.
   virtual StoredBlock find_stored_block(UserId user) const = 0;

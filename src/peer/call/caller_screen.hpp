@@ -20,6 +20,7 @@ class CallerScreen {
     std::uint32_t login_epoch;
     bool is_name_reused;
     bool is_stranger;
+    bool is_contact;
   };
 
   explicit CallerScreen(CallContext& context) : context_(context) {}
@@ -34,10 +35,15 @@ class CallerScreen {
     std::uint32_t login_epoch = 0;
     TimePoint request_time = TimePoint::min();
     bool is_contact = false;
+    /// Of the first request since the last answer.
+    TimePoint unanswered_since = no_deadline;
   };
 
+  /// Asks the directory, unless it has confirmed `caller` already or was just asked.
+  const Confirmation& update_confirmation(TimePoint now, const Caller& caller);
+
   CallContext& context_;
-  /// Only of cached contacts whose name has been reused.
+  /// Only of cached contacts whose name has been reused, or who are pending.
   Lazy<std::map<UserId, Confirmation>> confirmations_;
 };
 

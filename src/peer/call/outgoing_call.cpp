@@ -105,7 +105,8 @@ void OutgoingCall::send_invites(Schedule& schedule, const overlay::SessionInfo& 
          .attachments = context.attachments.get_attachments(),
          .is_from_stranger = context.contacts.is_known_stranger(remote_session.user),
          .dial_age = now - creation_time,
-         .uses_proxies = !context.peer.config.allows_direct_media});
+         .uses_proxies = !context.peer.config.allows_direct_media,
+         .is_from_contact = context.contacts.is_known_contact(remote_session.user)});
     if (is_optional) {
       signals_.restart_first_signal();
     } else {

@@ -62,6 +62,10 @@ class PresenceClient final : public overlay::Component,
   bool is_known_stranger(UserId user) const override {
     return synchronizer_.is_book_current() && !book_.may_have_access(user);
   }
+  bool is_known_contact(UserId user) const override {
+    return synchronizer_.is_book_current() && book_.has_block_list() && !book_.is_blocked(user) &&
+           !book_.has_unconfirmed_revocation(user) && book_.get_table()->find_contact(user);
+  }
   overlay::StoredBlock find_stored_block(UserId user) const override;
   std::string load_display_name(UserId contact) const override {
     return presence::DisplayNameCache(context_.state_store, book_.get_owner()).find_name(contact);

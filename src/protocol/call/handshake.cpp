@@ -18,7 +18,7 @@ constexpr std::size_t reply_size_max =
 constexpr std::size_t invite_size_min = notice_size + reply_size_max;
 constexpr std::size_t invite_size_max =
     common_size_max + sizeof(CallId) + sizeof(UserId) + 1 + user_name_size_max +
-    sizeof(InviteDate) + attachments_max * wire::address_size + sizeof(ShortDuration) + 2;
+    sizeof(InviteDate) + attachments_max * wire::address_size + sizeof(ShortDuration) + 3;
 static_assert(std::max(invite_size_min, invite_size_max) + sizeof(ShortDuration) <=
               signal_payload_size_max);
 
@@ -92,6 +92,7 @@ Bytes sign_invite(const crypto::Suite& suite, const crypto::SigningKeyPair& keys
   }
   body.write(static_cast<std::uint8_t>(invite.is_from_stranger));
   body.write(encode_duration(invite.dial_age), static_cast<std::uint8_t>(invite.uses_proxies));
+  body.write(static_cast<std::uint8_t>(invite.is_from_contact));
   body.pad_to(invite_size_min - sizeof(crypto::Signature));
   return append_signature(suite, keys, {}, body);
 }
@@ -130,6 +131,8 @@ std::optional<Invite> verify_invite(const crypto::Suite& suite,
   invite.is_from_stranger = fields.read<std::uint8_t>() != 0;
   invite.dial_age = read_duration(fields);
   invite.uses_proxies = fields.read<std::uint8_t>() != 0;
+  // An invite of version 0.3 ends or is padded here.
+  invite.is_from_contact = fields.get_remaining_size() > 0 && fields.read<std::uint8_t>() != 0;
   if (!fields.is_valid() || crypto::normalize_user_name(invite.caller_name) != invite.caller_name ||
       crypto::derive_user_id(invite.caller_name) != invite.ticket.claims.user) {
     return std::nullopt;

@@ -46,6 +46,8 @@ struct Invite {
   Duration dial_age{};
   /// The caller reaches each relay through the attachment that forwards its signals.
   bool uses_proxies = false;
+  /// The caller's current lists have the callee as a contact. The callee may not know that yet.
+  bool is_from_contact = false;
 };
 
 /// One transmission of an invite, and the payload of its signal.
