@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/backoff.hpp"
 #include "crypto/key_chain.hpp"
 #include "crypto/user_name.hpp"
 #include "peer/presence/own_record.hpp"
@@ -23,6 +24,9 @@ constexpr Duration untagged_read_delay_max = 4s;
 /// A contact is asked for its key once the read is this overdue, and then at the interval.
 constexpr Duration ask_delay = 1500ms;
 constexpr Duration ask_interval = 5s;
+/// After an untagged change every watcher asks, and most have no access. Two requests fit into
+/// presence_lag_max.
+constexpr Backoff untagged_ask_backoff{12s, 10min};
 /// How long a presence stays shown after a record that cannot be decrypted. It bridges a change of
 /// the key, and the first list read of a new device.
 constexpr Duration undecrypted_duration_max = presence_lag_max / 2;
@@ -317,7 +321,13 @@ ContactBook::DueContacts ContactBook::handle_timeout(TimePoint now) {
   for (auto [user, wait] : std::vector(waits_->begin(), waits_->end())) {
     if (wait.ask_time <= now) {
       due.to_ask.push_back(user);
-      wait.ask_time = now + context_.random.draw_duration(ask_interval, 2 * ask_interval);
+      if (wait.untagged_ask_count) {
+        wait.untagged_ask_count = std::min(*wait.untagged_ask_count + 1, UINT8_MAX);
+        wait.ask_time =
+            now + untagged_ask_backoff.draw_delay(context_.random, *wait.untagged_ask_count);
+      } else {
+        wait.ask_time = now + context_.random.draw_duration(ask_interval, 2 * ask_interval);
+      }
       set_wait(user, wait);
     }
     evaluate_contact(now, *get_contacts().find_contact(user), *find_observation(user));
@@ -429,10 +439,13 @@ void ContactBook::evaluate_contact(TimePoint now, overlay::ContactEntry contact,
   } else if (wait.read_time == no_deadline) {
     wait.read_time = now + context_.random.draw_duration(1ms, *read_delay_max);
   }
-  // An untagged change concerns all watchers, which are too many to ask.
-  if (wait.read_time != no_deadline && wait.ask_time == no_deadline &&
-      read_delay_max != untagged_read_delay_max) {
-    wait.ask_time = std::min(wait.read_time, now + *read_delay_max) + ask_delay;
+  const bool is_untagged = read_delay_max == untagged_read_delay_max;
+  if (wait.read_time != no_deadline &&
+      (wait.ask_time == no_deadline || (wait.untagged_ask_count && !is_untagged))) {
+    wait.ask_time =
+        std::min(wait.read_time, now + *read_delay_max) + ask_delay +
+        (is_untagged ? untagged_ask_backoff.draw_delay(context_.random, 0) : Duration{});
+    wait.untagged_ask_count = is_untagged ? std::optional<std::uint8_t>(0) : std::nullopt;
   }
   if (!key || wait.hide_time <= now) {
     show_presence(now, contact.user_name, observation, Presence::offline);

@@ -130,6 +130,8 @@ class ContactBook {
     TimePoint hide_time = no_deadline;
     /// Of the open read; otherwise 0.
     std::uint32_t read_id = 0;
+    /// Of the requests for the key after an untagged change.
+    std::optional<std::uint8_t> untagged_ask_count;
   };
 
   static std::uint16_t compute_prefix(UserId user) {

@@ -1,5 +1,6 @@
 // Presence between whole peers while the directory has no quorum.
 #include "peer/presence/whole_peer_fixture.hpp"
+#include "protocol/presence/record.hpp"
 
 namespace cedarline::test {
 namespace {
@@ -37,6 +38,23 @@ TEST_F(DirectoryOutageTest, ContactThatWasAddedJustBeforeSeesThePresence) {
   start_outage();
   choose_presence(away);
   EXPECT_EQ(get_shown_presence(*eve), away);
+}
+
+// The record's change tags no longer show whom the owner has added.
+TEST_F(DirectoryOutageTest, ContactThatMissedSeveralListChangesSeesThePresence) {
+  EXPECT_FALSE(ann->run_command({remove_contact, "eve"}).error);
+  network.run_for(15s);
+  ASSERT_EQ(get_shown_presence(*eve), offline);
+  eve->host.node = nullptr;
+  EXPECT_FALSE(ann->run_command({add_contact, "eve"}).error);
+  for (std::size_t index = 0; index < sizeof(presence::ChangeTags); ++index) {
+    EXPECT_FALSE(ann->run_command({add_contact, "supernode" + std::to_string(index)}).error);
+  }
+  network.run_for(30s);
+  start_outage();
+  eve->host.node = eve;
+  EXPECT_TRUE(
+      network.run_until([&] { return get_shown_presence(*eve) == online; }, presence_lag_max));
 }
 
 TEST_F(DirectoryOutageTest, KeyThatOneUserRequestedDoesNotReachTheNextUserOfTheDevice) {
