@@ -33,9 +33,26 @@ is neither in a supernode's view nor has left that in the last 20 s, the superno
 - The other part can show as `offline` first, within the 60 s. Showing `unknown` at each lapse would delay every true `offline` in a storm.
 - A part that is also cut off from the directory looks exactly like a crash.
 
-**Open.** A client with all attachments in a part of at most a third is still shown `offline` by the rest. A lower threshold would let a
-few unreachable supernodes make every offline contact unknown. Such a client should search the directory's sample for the larger part.
-
 **Tests.** The test above became `CutPathTest.ContactsInTheOtherPartOfASplitPoolAreUnknownUntilItHeals`, since no design passes it.
-`UnknownPresenceTest.ClientsLeaveTheSmallerPartOfASplitPool`, `CrashOfHalfThePoolIsNoSplitWhileTheDirectoryStillCountsIt`, and
-`ExpectedFailureClientThatCannotLeaveASmallPartIsNotShownOffline`.
+`UnknownPresenceTest.ClientsLeaveTheSmallerPartOfASplitPool` and `CrashOfHalfThePoolIsNoSplitWhileTheDirectoryStillCountsIt`.
+
+## Clients leave a small part
+
+A client with all attachments in a part of at most a third was still shown `offline` by the rest. Its primary now names a supernode of the other part as the target of
+a rebalancing, which clients of earlier versions follow too. The condition is a view of under half of the directory's last count at four sweeps in a row.
+
+| Source of the target | Verdict |
+|---|---|
+| Each client fetches the directory's sample | Not built: a request from every client of the part, and none is answered if the part has lost the directory |
+| Supernodes that have left the view | Kept while the directory confirms the split. After a crash they would fill the clients' caches with dead addresses |
+| The other attachments that clients list in their keepalives | Kept. It needs no directory. The four sweeps outlast a client's attachment to a dead supernode |
+
+So "a part that is also cut off from the directory looks exactly like a crash" was wrong: clients that reach both parts show the difference.
+
+**Cost.** The move comes about 35 s after the split, by the timers, so the client can show as `offline` for some seconds first. If no part has half of the pool, clients change their primary at each keepalive.
+
+**Tests.** `SplitPoolTest.ClientLeavesTheSmallPart` and `ClientLeavesASmallPartThatHasLostTheDirectoryToo`. Both fail without the targets.
+
+**Open.** A client that can reach only a part of at most a third is shown `offline`: `UnknownPresenceTest.ExpectedFailureClientThatCannotLeaveASmallPartIsNotShownOffline`. The attempt above that
+moved every record does not help it either. A lower threshold for `unknown` would let a few unreachable supernodes make every offline contact unknown. The same holds in a part without the directory for the clients of
+a supernode none of whose clients is attached outside. If the part and its clients reach nobody else, the rest receives exactly what it would after their crash, and no design can differ.

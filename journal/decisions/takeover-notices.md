@@ -80,6 +80,23 @@ A login after a sign-out at first caused no notice, although the tickets of earl
 `IndexRefusesThePresenceAfterALoginThatFollowsASignOut` failed before. Every replica sends that notice, but none stores it. Otherwise a replica that applies
 old log entries after an upgrade would write another store than those that applied them before it. The cost is that the user's group learns of these logins too.
 
-**Open.** The table is in memory, and a new member does not load it. Once every member that held a notice has left, the replaced session can publish again until the new one does:
-`ExpectedFailureIndexRefusesThePresenceAfterEveryMemberHasRestarted`. That needs
-a durable table of each account's lowest valid epoch.
+## Notices that every member has lost
+
+The table was in memory, and a new member did not load it. So after every member had restarted, a replaced session could publish until the new one did.
+
+| Option | Verdict |
+|---|---|
+| Members store the table on disk | Not built. Supernodes leave for good, and change groups |
+| A new member loads the table | Kept. No record is shown after restarts in turn. It misses a restart of all members, and entries past the 32,768 |
+| A server asks the directory about its clients | Not built. A modified client can be its own server |
+| A member asks, in its role reports | Kept. The directory's session table is the durable one, and the reply is a signed notice, which refills the group |
+| A member withholds a record until the directory has answered | Rejected by reasoning: presence must outlast the directory, and each sign-in would show 4 s later |
+
+**Cost**, by calculation. A role report grows by about 150 bytes, and by up to 280 after sign-ins, of which 96 pad it for the reply. The directory reads 4 to 16 rows for each, and signs only for a replaced session.
+A load takes 10 kbit/s for up to an hour. The fields are additive. The load generator's emulated pool sends no queries, so the replica's CPU time was not measured.
+
+**Tests.** `IgnoredNoticeTest.IndexRefusesThePresenceAfterEveryMemberHasRestarted` was the expected failure. `LostNoticeTest.DirectoryRepeatsTheNoticeOfAPublishedSession` fails without the queries.
+
+**Open.** After a restart of all members at once, the record is shown until the next report and its withdrawal, under 10 s in that test: `LostNoticeTest.ExpectedFailurePresenceIsNeverShown`.
+Without the directory it is shown for the outage: a member that has lost its state and reaches nobody who knows cannot tell this record from a current one.
+The directory also says nothing of a user that is invisible to the reporter, because any account can report, and [would learn of its sign-ins](../bugs/permit-shows-invisible-session.md). A proof would need the old ticket in each query.
