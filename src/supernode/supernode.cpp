@@ -2,6 +2,7 @@
 
 #include "link/link_table.hpp"
 #include "link/uplink_scheduler.hpp"
+#include "protocol/directory/dial_back.hpp"
 #include "supernode/mass_failure.hpp"
 #include "supernode/pool/quota.hpp"
 #include "supernode/pool/timeout.hpp"
@@ -13,8 +14,6 @@ namespace {
 
 /// Each draws a token to the advertised address, so this many are not all lost.
 constexpr std::uint32_t unproven_reports_max = 5;
-/// It need not be secret: an accepted TCP connection is the evidence, and decides no promotion.
-constexpr std::uint64_t operator_dial_back_nonce = 1;
 /// The resolution of client timeouts, and the pace of a candidate during a shortage.
 constexpr Duration tick_interval = 1s;
 constexpr Duration idle_tick_interval = 5s;
@@ -153,8 +152,7 @@ void Supernode::handle_reachability_datagram(TimePoint now, const Endpoint& sour
     ++context_.drops.malformed;
   } else if (datagram->type == directory::ReachabilityType::address_challenge) {
     address_token_ = is_address_pending() ? datagram->token : address_token_;
-  } else if (is_operator_run() && source.protocol == Protocol::tcp_accepted &&
-             datagram->token == operator_dial_back_nonce) {
+  } else if (is_operator_run() && datagram->token == directory::operator_dial_back_nonce) {
     has_operator_dial_back_ = true;
   } else {
     const bool was_reachable = reachability_.is_reachable();
@@ -585,7 +583,7 @@ overlay::RoleReport Supernode::build_report(TimePoint now) const {
   report.free_slot_count = is_isolated() ? 0 : host.get_free_slot_count();
   describe_ordinary_clients(report);
   if (is_operator_run() && report.client_count == 0 && !has_operator_dial_back_) {
-    report.dial_back_nonce = operator_dial_back_nonce;
+    report.dial_back_nonce = directory::operator_dial_back_nonce;
   }
   report.audit_result = auditor_.get_result();
   report.listing_queries = gossip_.select_listing_queries(now);

@@ -74,17 +74,21 @@ class DirectoryCluster final : private Node {
     Replica& replica = replicas[index];
     replica.directory = std::make_unique<directory::Directory>(
         network.now,
-        directory::DirectoryConfig{.policy = config.policy,
-                                   .replica_index = index,
-                                   .replica_count = static_cast<std::uint32_t>(replicas.size()),
-                                   .keys = keys,
-                                   .boot_clock_id = replica.boot_count,
-                                   .history_fence = replica.history_fence,
-                                   .host = {[this] { return get_unix_time(); },
-                                            [this](const auto&... arguments) {
-                                              return verify_identity_token(arguments...);
-                                            }},
-                                   .roster_record = replica.roster_record},
+        directory::DirectoryConfig{
+            .policy = config.policy,
+            .replica_index = index,
+            .replica_count = static_cast<std::uint32_t>(replicas.size()),
+            .keys = keys,
+            .boot_clock_id = replica.boot_count,
+            .history_fence = replica.history_fence,
+            .host = {
+                [this] { return get_unix_time(); },
+                [this](const auto&... arguments) { return verify_identity_token(arguments...); },
+                [this, &replica](const Address& target, ByteView data) {
+                  network.send_packet(
+                      {{replica.host.address.ip, 40'000}, {target}, to_bytes(data)});
+                }},
+            .roster_record = replica.roster_record},
         directory::DirectoryEnvironment{replica.host, random, suite, replica, replica.store});
     replica.host.node = replica.directory.get();
   }

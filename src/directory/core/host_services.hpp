@@ -1,9 +1,11 @@
-// What the directory's state machine needs of its host for tokens and the audit log.
+// What the directory's state machine needs of its host for tokens, the audit log and dial-backs.
 #pragma once
 
 #include <chrono>
 #include <functional>
 
+#include "base/address.hpp"
+#include "base/bytes.hpp"
 #include "base/result.hpp"
 #include "protocol/directory/admin.pb.h"
 
@@ -24,12 +26,15 @@ using IdentityKeys = google::protobuf::RepeatedPtrField<proto::IdentityKey>;
 using IdentityVerifier = std::function<Result<IdentityClaims>(
     const std::string& token, const IdentityKeys& keys, std::int64_t unix_time)>;
 
-/// Both are thread-safe. Only front ends call them, and put the results into log commands.
+/// All are thread-safe. Only front ends call them, and put any results into log commands.
 struct HostServices {
   /// In seconds. No order of sessions depends on it.
   std::function<std::int64_t()> read_unix_time = [] { return 0; };
   /// If null, every JSON Web Token is refused.
   IdentityVerifier verify_identity_token;
+  /// Sends over UDP, from a port that the destination has never contacted.
+  std::function<void(const Address& destination, ByteView datagram)> send_from_new_port =
+      [](const Address&, ByteView) {};
 };
 
 }  // namespace cedarline::directory

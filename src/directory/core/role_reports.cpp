@@ -2,6 +2,7 @@
 
 #include "base/address_scope.hpp"
 #include "directory/core/call_party.hpp"
+#include "protocol/directory/dial_back.hpp"
 #include "wire/protobuf.hpp"
 
 namespace cedarline::directory {
@@ -106,6 +107,12 @@ void RoleReportService::complete_reply(TimePoint now, UserId user, const Address
   if (report.dial_back_nonce() != 0 && dial_back_limiter_.try_consume(now, dial_back_rate)) {
     context_.sender.send_reachability_datagram(
         {address, Protocol::tcp}, {ReachabilityType::dial_back, report.dial_back_nonce()});
+    if (report.dial_back_nonce() == operator_dial_back_nonce) {
+      context_.host.send_from_new_port(
+          address,
+          encode_reachability_datagram({ReachabilityType::dial_back, operator_dial_back_nonce})
+              .get_view());
+    }
   }
   reply.set_observed_address(address.to_integer());
   *reply.mutable_signed_notice() = as_string_view(sign_first_notice(user, report));

@@ -47,10 +47,12 @@ Standing StandingTable::add_report(Duration time, const Address& supernode, bool
     eviction_end_times_[supernode] = record.round_time = time + eviction_duration;
     record.is_established = false;
   }
+  has_dial_back_arrived_ |= std::exchange(record.awaits_dial_back, claims.awaits_dial_back) &&
+                            !claims.awaits_dial_back && claims.client_count == 0;
   // Gossip opens a stateful firewall to the auditors, and clients that attach elsewhere do not
   // complain.
   if (!claims.awaits_dial_back || claims.client_count > 0 ||
-      pool_client_count < complaint_count_min) {
+      (pool_client_count < complaint_count_min && !has_dial_back_arrived_)) {
     record.unsuspected_time = time;
   }
   return {.is_evicted = get_listing(time, supernode) == Listing::evicted,

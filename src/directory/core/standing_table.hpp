@@ -87,6 +87,7 @@ class StandingTable {
     /// The last report that did not suggest a firewall.
     Duration unsuspected_time{};
     bool is_established = false;
+    bool awaits_dial_back = false;
     std::vector<Vote> votes;
     std::vector<Complaint> complaints;
   };
@@ -98,6 +99,8 @@ class StandingTable {
 
   absl::flat_hash_map<Address, Record> records_;
   absl::flat_hash_map<Address, Duration> eviction_end_times_;
+  /// So no firewall of the replicas stops them all.
+  bool has_dial_back_arrived_ = false;
 };
 
 }  // namespace cedarline::directory

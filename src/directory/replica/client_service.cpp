@@ -21,6 +21,7 @@
 #include "migration/directory/presence_key_merge.hpp"
 #include "runtime/boot_clock_id.hpp"
 #include "runtime/clock.hpp"
+#include "runtime/sockets.hpp"
 #include "runtime/thread_sleep.hpp"
 
 namespace cedarline::directory {
@@ -28,6 +29,15 @@ namespace {
 
 constexpr Duration checkpoint_interval = 1s;
 constexpr Duration report_interval = 100ms;
+
+void send_from_new_port(const Address& destination, ByteView datagram) {
+  const sockaddr_in target = runtime::to_socket_address(destination);
+  // The supernode repeats its request after a failure.
+  if (const runtime::Descriptor socket = runtime::open_socket(SOCK_DGRAM); socket.is_open()) {
+    sendto(socket.get(), datagram.data(), datagram.size(), 0,
+           reinterpret_cast<const sockaddr*>(&target), sizeof(target));
+  }
+}
 
 /// The follower's thread applies the log, and each front end has a thread.
 class ClientService final : private ReplicatedLog, private LogFollower::Sink {
@@ -47,7 +57,8 @@ class ClientService final : private ReplicatedLog, private LogFollower::Sink {
                .contact_table_size_max = std::size_t{initial_config_.contact_table_mib} << 20,
                .boot_clock_id = runtime::read_boot_clock_id(),
                .history_fence = service.history_fence,
-               .host = {[] { return std::time(nullptr); }, service.verify_identity_token},
+               .host = {[] { return std::time(nullptr); }, service.verify_identity_token,
+                        send_from_new_port},
                .roster_record =
                    read_roster_record(initial_config_.runtime_directory, state.network_id)},
               crypto::get_sodium_suite(), crypto::SecureRandom()(), *this, store),

@@ -90,6 +90,25 @@ TEST_F(PoolStatusTest, SupernodesWithoutClientsCountIfTheyAcceptTcp) {
   expect_supernode_count(8);
 }
 
+TEST_F(PoolStatusTest, SupernodesThatAcceptOnlyUdpCountWhileOthersHaveTheClients) {
+  add_peers(3, SupernodeMode::always);
+  add_peers(2, SupernodeMode::never);
+  add_peers(3, SupernodeMode::always, &udp_only_addresses);
+  expect_supernode_count(6);
+}
+
+TEST_F(PoolStatusTest, FirewalledSupernodeDoesNotCountInANetworkWithoutClients) {
+  add_peers(2, SupernodeMode::always);
+  add_peers(1, SupernodeMode::always, &stateful_firewalls);
+  expect_supernode_count(2);
+}
+
+// journal/bugs/status-misjudges-reachability.md
+TEST_F(PoolStatusTest, ExpectedFailurePoolThatIsWhollyFirewalledAndHasNoClientsDoesNotCount) {
+  add_peers(1, SupernodeMode::always, &stateful_firewalls);
+  expect_supernode_count(0);
+}
+
 TEST_F(PoolStatusTest, SupernodesThatAcceptOnlyUdpCountInANetworkWithoutClients) {
   add_peers(3, SupernodeMode::always, &udp_only_addresses);
   expect_supernode_count(3);
