@@ -22,4 +22,14 @@ A wrong `--advertise` and an eviction now cause a warning.
 **Tests.** The first two cases of `PoolStatusTest` failed before, with whole peers. They replace `ExpectedFailureFirewalledOperatorSupernodeFailsItsAudit`, which demanded one
 particular mechanism. The two expected failures of `StandingTest` pass. The tester's layouts were not repeated on real processes.
 
-**Limits.** A supernode that accepts only UDP and has no client counts as unreachable while others have clients. A firewalled one counts while no client is attached anywhere.
+## Supernodes without clients
+
+Two cases remained. One that accepts only UDP counted as unreachable while others had clients, and a firewalled one counted while no client was attached anywhere.
+
+**Fix.** The replica also dials back over UDP, from a new port. Once any dial-back has arrived, the lack of one counts even without clients.
+`PoolStatusTest.SupernodesThatAcceptOnlyUdpCountWhileOthersHaveTheClients` and `FirewalledSupernodeDoesNotCountInANetworkWithoutClients` failed before. Neither layout was run on real processes.
+
+**Cost.** One more datagram for each dial-back. A firewall that filters by IP alone, and not by port, admits it, so such a supernode now counts until clients complain.
+
+**What remains.** If every supernode is firewalled and no client has tried one, all count. The directory's inputs are then the same as with healthy supernodes and replicas that may open no connection.
+`ExpectedFailurePoolThatIsWhollyFirewalledAndHasNoClientsDoesNotCount` shows it.
