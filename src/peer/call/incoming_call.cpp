@@ -128,8 +128,9 @@ void IncomingCall::answer_call(TimePoint now, CommandId id) {
     return;
   }
   answer_time_ = now;
-  connection->announce_answer({});
-  permits_.require_fresh_permit(now, true);
+  connection->announce_answer(permits_.get_answer_deadline());
+  permits_.require_fresh_permit(now, !connection->expects_acceptance(now));
+  permits_.accept_answer_check(connection->get_media_rtt());
   context.peer.observer.handle_trace(overlay::CallAnswered{get_id()});
 }
 
@@ -199,6 +200,10 @@ void IncomingCall::update_stage(Schedule& schedule) {
   }
   if (get_stage() == Stage::ringing) {
     notify_forwarded_caller(now);
+  }
+  // A permit that was requested before the command may arrive after it.
+  if (get_stage() == Stage::ringing && answer_command_ && !connection->expects_acceptance(now)) {
+    connection->announce_answer(permits_.get_answer_deadline());
   }
   if (get_stage() == Stage::ringing && answer_command_ && is_answer_confirmed(schedule)) {
     context.peer.observer.handle_reply(*std::exchange(answer_command_, std::nullopt), {});
