@@ -106,12 +106,21 @@ TEST_F(StoreConversionTest, MarkOfAnUnconfirmedCopyIsKept) {
   EXPECT_EQ(migration::open_store(path)->get_certification().copied_revision(), 4);
 }
 
+struct StaleBlockTest : StoreConversionTest {
+  void expect_detection(std::uint8_t version);
+};
+
+TEST_F(StaleBlockTest, StaleBlockIsDetectedBeforeAnyRead) { expect_detection(3); }
+
+// journal/decisions/migration.md
+TEST_F(StaleBlockTest, ExpectedFailureStaleBlockIsDetectedWithoutADigest) { expect_detection(2); }
+
 // Version 0.2 gave two such files equal block boundaries by chance.
-TEST_F(StoreConversionTest, StaleBlockIsDetectedBeforeAnyRead) {
+void StaleBlockTest::expect_detection(std::uint8_t version) {
   write_entries();
-  const std::string old_contents = runtime::read_file(downgrade_store(3)).value();
+  const std::string old_contents = runtime::read_file(downgrade_store(version)).value();
   commit_value(*migration::open_store(path), "key000399", "new value");
-  const fs::path table_path = downgrade_store(3);
+  const fs::path table_path = downgrade_store(version);
   std::string contents = runtime::read_file(table_path).value();
   // The last data block, with its checksum. The first one has the commit record.
   const std::size_t begin = old_contents.rfind("old value", old_contents.size() / 2 + 1000);
