@@ -11,7 +11,8 @@
 
 A trailer that is appended in place could be torn on every replica by one power loss, so each file is copied and renamed. A compaction would do that too, but is paced to 48 MB/s with one thread.
 A store of a million keys and 0.6 GB took 4.2 to 4.8 s in three runs, of which 2.8 s were CPU time, from the page cache and at a load of 80. The upgrade's outage grows by that. A store of format 2 has no digest,
-so only the comparison between replicas finds its stale blocks.
+so only the comparison between replicas finds its stale blocks: `ExpectedFailureStaleBlockIsDetectedWithoutADigest`. No conversion can do better by itself. Such a file is, byte for byte, a sound one with the outdated
+values, and nothing else in that store depends on them.
 
 These are still handled where they are read:
 
