@@ -80,3 +80,8 @@ Not tried, in the order that I would try them:
 
 With 4,500 clients on one core, 95% had signed in and attached about 160 to 170 s into the run, whose restart begins at 40 s. That was so before these changes and after them, in single runs on a busy machine; [a quiet one](overload-side-by-side.md) shows a gain. TCP connections fell from 940 to 310 a second at the peak, and hellos from 3,200 to 1,900.
 The eligible peers' processes took 60 to 80% of the core, and the shards with all other clients 20%. The harness's weights are unchanged.
+
+## The third run
+
+Its questions, written before it: with [the limits on a silent directory's load](../bugs/clients-keep-full-links-full.md) and the witnesses' new rates, does the directory keep or regain its quorum, and when are 95% callable?
+It follows [the outage](outage-at-full-size.md) on the same machines.
