@@ -328,13 +328,18 @@ std::vector<DirectoryClient::Path> DirectoryClient::list_paths(TimePoint now, Ex
     return {{exchange.replica_index}};
   }
   std::vector<Path> paths;
+  const Protocol preferred_protocol = context_.links.get_preferred_protocol();
   const auto protocols = context_.links.get_protocol_selector().select_protocols(
-      now, link::ServerKind::replica, context_.links.get_preferred_protocol(),
+      now, link::ServerKind::replica, preferred_protocol,
       step.allows_fallback ? now - exchange.unanswered_since : Duration{});
   const std::size_t replica_count = step.uses_all_replicas ? replica_rtts_.size() : 1;
   for (std::size_t offset = 0; offset < replica_count; ++offset) {
     for (const Protocol protocol : protocols) {
-      paths.push_back({wrap_index(exchange.replica_index + offset), protocol});
+      // A filter may leave one replica over one protocol, and the steps give each rank only some.
+      const bool rotates = protocol != preferred_protocol && step.rotates_fallback;
+      const std::size_t index =
+          rotates ? preferred_replica_index_ + fallback_count_++ : exchange.replica_index + offset;
+      paths.push_back({wrap_index(index), protocol});
     }
   }
   if (step.uses_tunnel) {

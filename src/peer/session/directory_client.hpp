@@ -244,6 +244,8 @@ class DirectoryClient final : private link::Handler {
   /// Set while the last reply came through this supernode.
   std::optional<Address> preferred_tunnel_;
   std::uint8_t preferred_replica_index_;
+  /// Of the steps with TransmissionStep::rotates_fallback.
+  std::uint32_t fallback_count_ = 0;
   /// Until the next reply. An isolated replica answers only probes, so it gets one more request.
   bool is_preference_from_probe_ = false;
 };

@@ -20,6 +20,8 @@ struct TransmissionStep {
   bool uses_tunnel = false;
   /// The nearest replica then answers first, and the next step follows after delay_min alone.
   bool uses_all_replicas = false;
+  /// The other protocol goes to each replica in turn, from request to request.
+  bool rotates_fallback = false;
 };
 
 using TransmissionSchedule = std::span<const TransmissionStep>;
@@ -42,7 +44,7 @@ inline constexpr auto urgent_schedule = std::to_array<TransmissionStep>({
     {.delay_min = 120ms, .allows_fallback = true},
     {.delay_min = 250ms, .allows_fallback = true},
     {.delay_min = 400ms, .uses_tunnel = true},
-    {.delay_min = 700ms, .allows_fallback = true, .uses_tunnel = true},
+    {.delay_min = 700ms, .allows_fallback = true, .uses_tunnel = true, .rotates_fallback = true},
     {.delay_min = 900ms},
     {.delay_min = 1s, .uses_tunnel = true},
     {},
@@ -56,6 +58,7 @@ inline constexpr TransmissionSchedule permit_schedule = std::span(urgent_schedul
 inline constexpr auto account_schedule = [] {
   auto schedule = urgent_schedule;
   schedule[4].uses_all_replicas = true;
+  schedule[4].rotates_fallback = false;
   return schedule;
 }();
 static_assert(account_schedule[4].allows_fallback);
@@ -76,11 +79,21 @@ inline constexpr auto replica_search_schedule = std::to_array<TransmissionStep>(
 
 /// For requests that no call waits for. TCP gets through where large datagrams do not.
 inline constexpr auto background_schedule = std::to_array<TransmissionStep>(
-    {{350ms}, {400ms, true}, {600ms, true}, {900ms}, {1200ms, true}, {}});
+    {{350ms},
+     {400ms, true},
+     {600ms, true},
+     {900ms},
+     {.delay_min = 1200ms, .allows_fallback = true, .rotates_fallback = true},
+     {}});
 
 /// For a validation after a silence, when only the device's supernodes may reach the directory.
 inline constexpr auto validation_schedule = std::to_array<TransmissionStep>(
-    {{350ms}, {400ms, true}, {600ms, true, true}, {900ms}, {1200ms, true, true}, {}});
+    {{350ms},
+     {400ms, true},
+     {600ms, true, true},
+     {900ms},
+     {.delay_min = 1200ms, .allows_fallback = true, .uses_tunnel = true, .rotates_fallback = true},
+     {}});
 
 /// For a validation that is repeated every few seconds.
 inline constexpr auto poll_schedule =

@@ -79,6 +79,25 @@ TEST(FailoverTest, BusyDeviceFindsTheOnlyWorkingPathAfterAnOutage) {
   }
 }
 
+TEST(FailoverTest, RunningSessionFindsTheOnlyReplicaThatAFilterAllowsOverTcp) {
+  for (const std::uint32_t replica_count : {3, 4, 6}) {
+    for (std::uint32_t index = 0; index < replica_count; ++index) {
+      DistantWorld world(1, replica_count);
+      SessionDevice& device = world.add_signed_in_device("ann");
+      world.network.filter = [&](const Packet& packet) {
+        return packet.source != device.host.address ||
+               (is_tcp(packet) &&
+                packet.destination.address == world.cluster.replicas[index].host.address);
+      };
+      bool is_served = false;
+      for (std::uint32_t count = 0; count < replica_count && !is_served; ++count) {
+        is_served = DirectoryWorld::fetch_location(device, "ann").has_value();
+      }
+      EXPECT_TRUE(is_served) << "replica " << index << " of " << replica_count;
+    }
+  }
+}
+
 TEST(FailoverTest, FollowsOneValidRedirectAtOnce) {
   DistantWorld world(1);
   SessionDevice& device = world.add_signed_in_device("ann");
