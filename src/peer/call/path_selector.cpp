@@ -216,7 +216,13 @@ void PathSelector::continue_search(Schedule& schedule, Search& search) {
   } else if (search.follows_silence) {
     search.deadline = std::min(search.deadline, now + measurement_duration);
   }
-  if (schedule.is_due(search.deadline)) {
+  // The rest of the measurement could not make up for such a difference.
+  const Path* selected = paths_.find_path(selected_);
+  const bool is_decided =
+      !search.follows_silence && selected != nullptr && best->audio_time > change_time_ &&
+      !best->quality.is_degraded() &&
+      selected->quality.get_cost() > best->quality.get_cost() + urgent_cost_increase;
+  if (schedule.is_due(search.deadline - (is_decided ? measurement_duration * 3 / 4 : 0s))) {
     finish_search(now, *best);
   }
 }

@@ -49,12 +49,11 @@ TEST_F(GrowingQueueTest, LeavesTheRelayAndLosesNoFrame) {
   expect_lossless_move();
 }
 
-// journal/decisions/answer-permits.md
-TEST(GrowingQueuePhaseTest, ExpectedFailureLeavesTheRelayInTimeWheneverTheAudioStarts) {
+TEST(GrowingQueuePhaseTest, LeavesTheRelayInTimeWheneverTheAudioStarts) {
   struct DelayedCall : GrowingQueueTest {
     void TestBody() override {}
   };
-  for (Duration audio_delay = 10ms; audio_delay <= 200ms; audio_delay += 10ms) {
+  for (Duration audio_delay = 10ms; audio_delay <= 400ms; audio_delay += 10ms) {
     SCOPED_TRACE(to_milliseconds(audio_delay).count());
     DelayedCall call;
     call.connect_call(audio_delay);
