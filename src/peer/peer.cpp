@@ -12,6 +12,7 @@
 #include "peer/call/call_manager.hpp"
 #include "peer/command_queue.hpp"
 #include "peer/forwarding_observer.hpp"
+#include "peer/hairpin_transport.hpp"
 #include "peer/inbox/inbox_client.hpp"
 #include "peer/network/network_updater.hpp"
 #include "peer/output_buffer.hpp"
@@ -32,12 +33,12 @@ constexpr std::size_t memoized_signatures_max = 4096;
 /// The new session is live meanwhile, and its rings wait too.
 constexpr Duration revocation_wait_max = 1s;
 
-std::unique_ptr<link::UplinkScheduler> create_uplink(const overlay::PeerConfig& config,
-                                                     Transport& transport) {
+std::unique_ptr<HairpinTransport> create_hairpin(const overlay::PeerConfig& config,
+                                                 Transport& transport) {
   if (config.supernode.mode == overlay::SupernodeMode::never) {
     return nullptr;
   }
-  return std::make_unique<link::UplinkScheduler>(transport, config.supernode.uplink_kbps);
+  return std::make_unique<HairpinTransport>(transport);
 }
 
 }  // namespace
@@ -50,7 +51,10 @@ struct Peer::Components final : overlay::Listener,
       : ForwardingObserver(environment.observer),
         own_config(load_updatable_config(initial_config, environment)),
         config(own_config ? *own_config : initial_config),
-        uplink(create_uplink(config, environment.transport)),
+        hairpin(create_hairpin(config, environment.transport)),
+        uplink(hairpin
+                   ? std::make_unique<link::UplinkScheduler>(*hairpin, config.supernode.uplink_kbps)
+                   : nullptr),
         suite(environment.suite),
         keys(crypto::generate_session_keys(environment.suite, environment.random)),
         links({.transport = uplink ? *uplink : environment.transport,
@@ -279,6 +283,9 @@ struct Peer::Components final : overlay::Listener,
 
   void advance_uplink(TimePoint now) const {
     if (uplink) {
+      hairpin->advance_time(now, supernode->get_primary_client_count() > 0
+                                     ? supernode->get_own_address()
+                                     : Address{});
       uplink->advance_time(now);
     }
   }
@@ -286,7 +293,8 @@ struct Peer::Components final : overlay::Listener,
   /// Null, as `network_updater` is, in a network that has no signing key.
   std::unique_ptr<overlay::PeerConfig> own_config;
   const overlay::PeerConfig& config;
-  /// Null when the owner refuses the supernode role.
+  /// Both are null when the owner refuses the supernode role.
+  std::unique_ptr<HairpinTransport> hairpin;
   std::unique_ptr<link::UplinkScheduler> uplink;
   crypto::MemoizingSuite suite;
   crypto::SessionKeys keys;
@@ -470,6 +478,9 @@ void Peer::set_queue_delay(TimePoint now, Duration delay) {
 
 void Peer::handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram) {
   components_->advance_uplink(now);
+  if (components_->hairpin) {
+    components_->hairpin->record_arrival(source.address);
+  }
   const auto header = wire::parse_header(datagram);
   if (directory::is_version_notice(datagram)) {
     components_->session.handle_datagram(now, source, datagram);
@@ -506,6 +517,11 @@ void Peer::handle_datagram(TimePoint now, const Endpoint& source, ByteView datag
 
 void Peer::handle_timeout(TimePoint now) {
   components_->advance_uplink(now);
+  if (components_->hairpin) {
+    for (const auto& [source, datagram] : components_->hairpin->take_datagrams()) {
+      handle_datagram(now, source, datagram);
+    }
+  }
   components_->links.handle_timeout(now);
   components_->visit_components([&](auto& component) {
     if (component.poll_timeout() <= now) {
@@ -521,7 +537,8 @@ void Peer::handle_timeout(TimePoint now) {
 TimePoint Peer::poll_timeout() const {
   TimePoint timeout =
       std::min({components_->links.poll_timeout(), components_->commands.poll_timeout(),
-                components_->uplink ? components_->uplink->poll_timeout() : no_deadline});
+                components_->uplink ? components_->uplink->poll_timeout() : no_deadline,
+                components_->hairpin ? components_->hairpin->poll_timeout() : no_deadline});
   components_->visit_components(
       [&](const auto& component) { timeout = std::min(timeout, component.poll_timeout()); });
   return timeout;

@@ -32,6 +32,7 @@ class Supernode final : public overlay::Component, private link::Handler {
 
   Role get_role() const { return role_; }
   std::uint32_t get_primary_client_count() const;
+  const Address& get_own_address() const { return gossip_.get_own_address(); }
   overlay::ServiceMetrics read_metrics(TimePoint now);
   /// Returns the user's attached session, or null.
   const overlay::AttachedClient* find_client(UserId user) const;

@@ -112,17 +112,6 @@ TEST_F(PoolLossTest, ElectedPeerAttachesToItselfWithin1SecondAlthoughItsCacheNam
   EXPECT_TRUE(machine.is_attached_to(machine));
 }
 
-TEST_F(PoolLossTest, ExpectedFailureElectedPeerAttachesToItselfBehindANatWithoutHairpinning) {
-  network.filter = [](const test::Packet& packet) {
-    return packet.source != packet.destination.address;
-  };
-  const Machine& machine = *add_machines(1, overlay::SupernodeMode::automatic).front();
-  const Machine& client = *add_clients(1).front();
-  network.run_for(2min);
-  ASSERT_TRUE(client.is_attached_to(machine));
-  EXPECT_TRUE(machine.is_attached_to(machine));
-}
-
 struct DeadPartnersTest : PoolLossTest {
   /// Returns the time until a new peer serves, after 14 listed partners have stopped.
   Duration measure_promotion_delay() {

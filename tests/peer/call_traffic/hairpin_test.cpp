@@ -1,0 +1,41 @@
+// The user of a network's only supernode, whose NAT returns nothing that it sends to itself.
+#include <gtest/gtest.h>
+
+#include "peer/commands/command_world.hpp"
+
+namespace cedarline::test {
+namespace {
+
+struct HairpinTest : testing::TestWithParam<SupernodeMode>, CommandWorld {
+  HairpinTest() {
+    network.filter = [](const Packet& packet) {
+      return packet.source != packet.destination.address;
+    };
+  }
+
+  void expect_call(WholePeer& caller, WholePeer& callee, CallId id) {
+    ASSERT_EQ(get_outcome(caller.run_command(
+                  {.kind = CommandKind::call, .user = callee.get_status().user, .call_id = id})),
+              ok);
+    ASSERT_EQ(get_outcome(callee.run_command({.kind = CommandKind::answer, .call_id = id})), ok);
+    network.run_for(1min);
+    EXPECT_EQ(get_outcome(caller.run_command({.kind = CommandKind::hang_up, .call_id = id})), ok);
+    network.run_for(5s);
+  }
+};
+
+TEST_P(HairpinTest, UserOfTheOnlySupernodeCallsAndIsCalled) {
+  WholePeer& supernode = add_user("ann", GetParam());
+  WholePeer& client = add_user("bob");
+  ASSERT_TRUE(client.wait_until_attached(2min));
+  ASSERT_TRUE(supernode.wait_until_attached(1min));
+  network.run_for(2s);
+  expect_call(client, supernode, CallId{1});
+  expect_call(supernode, client, CallId{2});
+}
+
+INSTANTIATE_TEST_SUITE_P(Modes, HairpinTest,
+                         testing::Values(SupernodeMode::always, SupernodeMode::automatic));
+
+}  // namespace
+}  // namespace cedarline::test
