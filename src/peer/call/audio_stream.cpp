@@ -12,7 +12,7 @@ constexpr double yielding_kbps = call::low_rate_kbps / 2;
 /// A distant call cannot wait for the echo that confirms the direct path, which is half a round
 /// trip behind the other end's probe. That probe's source may be forged, hence the limit for each
 /// call.
-constexpr int unconfirmed_copies_max = 0;
+constexpr int unconfirmed_copies_max = 25;
 /// Holds the frames that the application sends before it has followed a change of the rate.
 constexpr double burst_byte_count = 600;
 static_assert(burst_byte_count >= call::get_audio_wire_size(audio_frame_size_max));
