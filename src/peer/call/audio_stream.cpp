@@ -13,6 +13,8 @@ constexpr double yielding_kbps = call::low_rate_kbps / 2;
 /// trip behind the other end's probe. That probe's source may be forged, hence the limit for each
 /// call.
 constexpr int unconfirmed_copies_max = 25;
+/// Of those copies' bytes to the bytes that the path has delivered, as in RFC 9000, section 8.
+constexpr std::uint64_t unconfirmed_amplification_max = 3;
 /// Holds the frames that the application sends before it has followed a change of the rate.
 constexpr double burst_byte_count = 600;
 static_assert(burst_byte_count >= call::get_audio_wire_size(audio_frame_size_max));
@@ -122,7 +124,7 @@ void AudioStream::send_packet(TimePoint now, ByteView plaintext) {
   if (Path* direct = paths_.find_path(PathId::direct);
       now < direct_copy_expiry_ && direct->receive_time != never && !is_congested(now) &&
       std::ranges::count(targets, direct) == 0 &&
-      (direct->is_confirmed() || ++unconfirmed_copy_count_ <= unconfirmed_copies_max)) {
+      (direct->is_confirmed() || try_admit_unconfirmed_copy(*direct, plaintext.size()))) {
     targets.push_back(direct);
   }
   // A packet without a copy must not go to a relay that the other end may not have joined.
@@ -130,6 +132,17 @@ void AudioStream::send_packet(TimePoint now, ByteView plaintext) {
     targets.erase(std::ranges::remove(targets, false, &Path::is_confirmed).begin(), targets.end());
   }
   send_copies(now, plaintext, targets, sends_in_turn ? 1 : targets.size());
+}
+
+bool AudioStream::try_admit_unconfirmed_copy(const Path& path, std::size_t frame_size) {
+  const std::uint64_t byte_count = unconfirmed_byte_count_ + call::packet_size_min + frame_size;
+  if (unconfirmed_copy_count_ == unconfirmed_copies_max ||
+      byte_count > unconfirmed_amplification_max * path.received_byte_count) {
+    return false;
+  }
+  ++unconfirmed_copy_count_;
+  unconfirmed_byte_count_ = byte_count;
+  return true;
 }
 
 // A full buffer has room only for the first copy, which must not always be that of a dead path.

@@ -53,6 +53,7 @@ class AudioStream {
   std::optional<double> get_limit_kbps(TimePoint now) const;
   void send_bundle(TimePoint now);
   void send_packet(TimePoint now, ByteView plaintext);
+  bool try_admit_unconfirmed_copy(const Path& path, std::size_t frame_size);
   void send_copies(TimePoint now, ByteView frame, std::span<Path* const> targets,
                    std::size_t count_max);
   /// Returns the path that carries every frame, or null if all do.
@@ -74,6 +75,7 @@ class AudioStream {
   TimePoint pause_time_ = never;
   /// The copies that have gone to a direct address before its echo.
   int unconfirmed_copy_count_ = 0;
+  std::uint64_t unconfirmed_byte_count_ = 0;
   /// Until then, the direct path gets a copy of each packet.
   TimePoint direct_copy_expiry_ = never;
   TimePoint redundancy_expiry_ = never;

@@ -153,6 +153,7 @@ bool PathSet::receive_packet(TimePoint now, Path& path, const Endpoint& source, 
   path.quality.add_packet(now, packet_number, last_delay_,
                           frame.get_view().front() == to_underlying(FrameType::audio));
   path.receive_time = now;
+  path.received_byte_count += packet.size();
   if (path.is_relay()) {
     path.remote = source;
     path.cookie.reset();

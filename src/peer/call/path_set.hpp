@@ -50,6 +50,7 @@ struct Path {
   Endpoint remote;
   std::uint32_t sent_packet_count = 0;
   crypto::ReplayWindow replay_window;
+  std::uint64_t received_byte_count = 0;
 
   /// Set while the relay may not yet know this end's address.
   std::optional<call::Cookie> cookie;

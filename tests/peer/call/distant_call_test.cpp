@@ -144,6 +144,28 @@ TEST_F(EarlyAnswerTest, DirectAddressThatNeverEchoesGetsLittleAudio) {
   EXPECT_EQ(audio_count, 25);
 }
 
+TEST_F(EarlyAnswerTest, OneForgedProbeDrawsAtMostThreeTimesItsSizeInAudio) {
+  nat_permissions.emplace(callee.host.address, caller.host.address);
+  std::size_t probe_size = 0;
+  std::size_t audio_byte_count = 0;
+  filter = [&](const Packet& packet) {
+    if (is_supernode(packet.source) || is_supernode(packet.destination.address)) {
+      return true;
+    }
+    const std::size_t size = packet.datagram.size() - call::prefix_size;
+    if (packet.source == caller.host.address) {
+      return std::exchange(probe_size, size) == 0;
+    }
+    audio_byte_count +=
+        size == call::packet_size_min + sizeof(std::uint32_t) + audio_text.size() ? size : 0;
+    return false;
+  };
+  has_prompt_audio(800ms);
+  stream_audio(20s);
+  EXPECT_GT(audio_byte_count, 0);
+  EXPECT_LE(audio_byte_count, 3 * probe_size);
+}
+
 TEST_F(CallTest, DistantStrangerRingsInTimeWhenItsOnlyInviteIsLost) {
   network.one_way_delay = 400ms;
   sign_in_both();
