@@ -103,15 +103,26 @@ TEST_F(SlowCalleeTest, RandomLossCostsAFixedRateFewOtherFrames) {
 }
 
 // The probes of the call's setup queue ahead of the requests that renew the ring's permit.
-TEST_F(SlowCalleeTest, RingLastsBehindADeepBuffer) {
-  limit_uplink(callee, 20, 1500ms);
-  filter = [this, uplink = filter](Packet& packet) {
-    callee.service_rtt = 2 * network.one_way_delay + std::max(idle_time - network.now, Duration{});
-    return uplink(packet);
-  };
-  start_ringing();
-  network.run_for(10s);
-  EXPECT_EQ(callee.find_event(EventKind::call_ended), nullptr);
+struct SlowRingTest : DropTailFixture {
+  void expect_lasting_ring(Duration queue_delay_max) {
+    limit_uplink(callee, 20, queue_delay_max);
+    filter = [this, uplink = filter](Packet& packet) {
+      callee.service_rtt =
+          2 * network.one_way_delay + std::max(idle_time - network.now, Duration{});
+      return uplink(packet);
+    };
+    start_ringing();
+    network.run_for(10s);
+    EXPECT_EQ(callee.find_event(EventKind::call_ended), nullptr);
+  }
+};
+
+TEST_F(SlowRingTest, RingLastsBehindADeepBuffer) { expect_lasting_ring(1500ms); }
+
+// journal/bugs/K37.md#a-ring-behind-a-queue
+TEST_F(SlowRingTest, ExpectedFailureRingLastsBehindABufferOf3Seconds) {
+  can_punch = true;
+  expect_lasting_ring(3s);
 }
 
 }  // namespace

@@ -94,5 +94,10 @@ TEST_F(UnevenPoolTest, CallsSurviveTheLossOfThreeQuartersOfTheUplink) {
 // The others have no room for the low rate of every call.
 TEST_F(UnevenPoolTest, CallsSurviveTheLossOfMostOfTheUplink) { expect_calls_to_survive_loss(0.85); }
 
+// journal/bugs/calls-drop-in-saturated-pool.md#equal-shares
+TEST_F(UnevenPoolTest, ExpectedFailureCallsSurviveTheLossOfNearlyAllOfTheUplink) {
+  expect_calls_to_survive_loss(0.9);
+}
+
 }  // namespace
 }  // namespace cedarline::test
