@@ -23,9 +23,6 @@ static_assert(burst_byte_count >= call::get_audio_wire_size(audio_frame_size_max
 
 void AudioStream::set_conditions(TimePoint now, const Conditions& conditions) {
   conditions_ = conditions;
-  if (conditions.is_yielding) {
-    uplink_limiter_.hold_limit(now);
-  }
   rate_limit_start_ = conditions.is_rate_limited ? std::min(rate_limit_start_, now) : no_deadline;
   is_low_rate_ =
       conditions.is_yielding || conditions.is_rate_limited || uplink_limiter_.is_low_rate(now);
@@ -38,9 +35,7 @@ std::size_t AudioStream::get_frame_size_max() const {
 std::optional<double> AudioStream::get_limit_kbps(TimePoint now) const {
   std::optional<double> limit = uplink_limiter_.get_limit_kbps(now);
   if (conditions_.is_yielding || rate_limit_start_ <= now - call::rate_limit_grace) {
-    const double kbps = conditions_.is_yielding
-                            ? (has_slow_uplink(now) ? yielding_kbps / 2 : yielding_kbps)
-                            : call::low_rate_kbps;
+    const double kbps = conditions_.is_yielding ? yielding_kbps : call::low_rate_kbps;
     limit = std::min(limit.value_or(kbps), kbps);
   }
   return limit;
@@ -118,8 +113,7 @@ void AudioStream::send_packet(TimePoint now, ByteView plaintext) {
                          : !path.is_draining && !path.is_degraded && ++copy_counts.front() == 1);
   };
   const bool sends_in_turn =
-      send_path == nullptr &&
-      (conditions_.is_yielding || uplink_limiter_.is_low_rate(now) || had_backlog(now));
+      send_path == nullptr && (conditions_.is_yielding || uplink_limiter_.is_low_rate(now));
   absl::InlinedVector<Path*, 4> targets;
   for (Path& path : paths_) {
     if (&path == send_path ||

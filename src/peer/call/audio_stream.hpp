@@ -32,9 +32,6 @@ class AudioStream {
   /// Stops nearly all copies for a while, because this end's uplink may be full.
   void handle_congestion(TimePoint now) { congestion_time_ = now; }
   bool is_congested(TimePoint now) const;
-  /// Returns whether this end's own uplink has recently had a backlog.
-  bool has_slow_uplink(TimePoint now) const { return paths_.is_paced(now) && is_congested(now); }
-  bool had_backlog(TimePoint now) const { return uplink_limiter_.has_slow_uplink(now); }
   /// Lowers the rate for a while, because the uplink delivers only `delivered_kbps`.
   void handle_backlog(TimePoint now, std::uint32_t delivered_kbps);
   /// Takes the frames of one packet.

@@ -374,14 +374,14 @@ void CallConnection::publish_state(TimePoint now) {
 void CallConnection::send_due_states(Schedule& schedule) {
   publish_state(schedule.now);
   sender_.send_due_probes(schedule, is_punch_pending(schedule));
-  router_.route_state(schedule, is_isolated(schedule), audio_.has_slow_uplink(schedule.now));
+  router_.route_state(schedule, is_isolated(schedule));
   if (state_.is_closing()) {
     return;
   }
   // The other end may run any supernode that the search reaches, and would learn this address.
   if (!reserver_.is_joining_remote_relay(schedule)) {
     rendezvous_.update_search(schedule, selector_.is_isolated() && allows_direct_path(),
-                              audio_.has_slow_uplink(schedule.now));
+                              paths_.is_paced(schedule.now) && audio_.is_congested(schedule.now));
   }
   if (allows_direct_path()) {
     const bool has_audio = audio_.is_streaming(schedule.now) || selector_.is_remote_streaming();
@@ -449,10 +449,6 @@ void CallConnection::update_paths(Schedule& schedule) {
     const bool awaits_answer = paths_.is_caller() && state_.local.phase == call::EndState::RINGING;
     paths_.update_remote_spares(schedule.now,
                                 selector_.is_isolated() || (awaits_answer && !selected));
-    if (selector_.is_isolated() && audio_.had_backlog(schedule.now)) {
-      paths_.start_pacing(schedule.now, false);
-      audio_.handle_backlog(schedule.now, 20);
-    }
     detect_udp_block(schedule);
   }
   // The first relay is the callee's. The second is the caller's, unless the callee owns all.
@@ -472,7 +468,6 @@ void CallConnection::update_paths(Schedule& schedule) {
                    .answer_time = answer_time_,
                    .is_isolated = selector_.is_isolated(),
                    .is_rate_limited = is_rate_limited(schedule.now),
-                   .has_slow_uplink = audio_.has_slow_uplink(schedule.now),
                    .purpose = get_reservation_purpose(schedule),
                    .receive_path = state_.local.requested_path,
                    .send_path = state_.get_remote().requested_path});

@@ -389,8 +389,7 @@ void RelayReserver::update_reservations(Schedule& schedule, const Demand& demand
     https_relays_.request_sample(schedule.now);
   }
   // After one failed attempt, a call without a path cannot afford to try supernodes in turn.
-  const bool is_parallel = purpose_ != call::Reservation::STANDBY &&
-                           attempt_count_ > request_count && !demand.has_slow_uplink;
+  const bool is_parallel = purpose_ != call::Reservation::STANDBY && attempt_count_ > request_count;
   while (granted_count < demand.relay_count &&
          request_count < (is_parallel ? parallel_request_count : 1) &&
          replace_relay(schedule, demand)) {

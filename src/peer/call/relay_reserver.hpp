@@ -25,7 +25,6 @@ class RelayReserver {
     bool is_isolated = false;
     /// The relay in use demands the low rate.
     bool is_rate_limited = false;
-    bool has_slow_uplink = false;
     call::Reservation::Purpose purpose{};
     /// The paths that this end and the other ask to receive on; nothing for all.
     std::optional<PathId> receive_path;

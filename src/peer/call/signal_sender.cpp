@@ -100,14 +100,11 @@ TimePoint SignalSender::get_send_deadline(const Route& route, Duration interval_
 }
 
 void SignalSender::send_signal(Schedule& schedule, Duration interval_min,
-                               const std::function<Bytes()>& encode_payload, bool sends_in_turn) {
+                               const std::function<Bytes()>& encode_payload) {
   const TimePoint now = schedule.now;
   update_routes(now);
-  const Route* next_route = std::to_address(std::ranges::min_element(
-      routes_, {}, [](const Route& route) { return route.timer.get_send_time(); }));
   for (Route& route : routes_) {
-    if ((sends_in_turn && &route != next_route) ||
-        !schedule.is_due(get_send_deadline(route, interval_min))) {
+    if (!schedule.is_due(get_send_deadline(route, interval_min))) {
       continue;
     }
     route.is_due = false;

@@ -23,10 +23,9 @@ class SignalSender {
   void set_address_hidden(bool is_hidden) { is_address_hidden_ = is_hidden; }
 
   /// Sends the result of `encode_payload` to each supernode for which a copy is due, and which has
-  /// been sent none for `interval_min`. If it `sends_in_turn`, only the one that has waited longest
-  /// gets a copy.
+  /// been sent none for `interval_min`.
   void send_signal(Schedule& schedule, Duration interval_min,
-                   const std::function<Bytes()>& encode_payload, bool sends_in_turn = false);
+                   const std::function<Bytes()>& encode_payload);
   /// Makes the next send_signal due for every supernode, because the payload has changed.
   void restart_signal();
   /// The same for only the first supernode, and for those that hold the signal.

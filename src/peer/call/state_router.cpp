@@ -10,7 +10,7 @@ constexpr Duration paced_signal_interval = 3s;
 
 // An end without attachments can be reached only by replies, so an isolated end sends even a state
 // that is acknowledged.
-void StateRouter::route_state(Schedule& schedule, bool is_isolated, bool has_slow_uplink) {
+void StateRouter::route_state(Schedule& schedule, bool is_isolated) {
   const RttEstimator& rtt = paths_.get_typical_rtt();
   const bool is_needed =
       state_.is_acknowledged()
@@ -45,13 +45,10 @@ void StateRouter::route_state(Schedule& schedule, bool is_isolated, bool has_slo
       schedule.is_due(std::max(start_time, reply_time + interval_min) + timeout)) {
     signals_.locate_user(schedule, start_time + timeout);
   }
-  signals_.send_signal(
-      schedule, interval_min,
-      [&] {
-        send_time_ = now;
-        return sender_.encode_routed_state(now, true);
-      },
-      has_slow_uplink && !state_.is_closing() && !is_moving_to_tcp);
+  signals_.send_signal(schedule, interval_min, [&] {
+    send_time_ = now;
+    return sender_.encode_routed_state(now, true);
+  });
 }
 
 }  // namespace cedarline::peer

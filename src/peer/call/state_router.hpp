@@ -17,7 +17,7 @@ class StateRouter {
         signals_(context, remote_user) {}
 
   /// `is_isolated` says that no media path is expected to work.
-  void route_state(Schedule& schedule, bool is_isolated, bool has_slow_uplink);
+  void route_state(Schedule& schedule, bool is_isolated);
 
   SignalSender& get_signals() { return signals_; }
 

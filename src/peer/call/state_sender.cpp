@@ -18,9 +18,9 @@ static_assert(2 * slow_probe_interval < nat_timeout_min);
 
 /// A call without a path probes up to seven relays of the other end. If they are dead, one probe a
 /// second for each fills a slow uplink, and displaces the search for a live one.
-TimePoint get_backoff_time(const Path& path, bool is_slow_search) {
+TimePoint get_backoff_time(const Path& path) {
   const RetryTimer& timer = path.probe_timer;
-  if (!path.is_relay() || (path.has_relay_answered && !is_slow_search) || !timer.is_unanswered()) {
+  if (!path.is_relay() || path.has_relay_answered || !timer.is_unanswered()) {
     return never;
   }
   const Duration silence = timer.get_send_time() - timer.get_first_send_time();
@@ -41,15 +41,13 @@ StateSender::StateSender(CallContext& context, PathSet& paths, const CallState& 
       send_time_(now) {}
 
 void StateSender::send_due_probes(Schedule& schedule, bool defers_state) {
-  const bool is_slow_search =
-      audio_.has_slow_uplink(schedule.now) && !state_.local.requested_path && !state_.is_closing();
   for (Path& path : paths_) {
     // Until the relay has granted the reservation, it would forward nothing.
     if (path.is_dormant || (path.is_own && !path.has_relay_answered)) {
       continue;
     }
     const auto get_deadline = [&] {
-      return std::max(get_backoff_time(path, is_slow_search),
+      return std::max(get_backoff_time(path),
                       std::min({defers_state ? no_deadline : get_state_deadline(schedule.now, path),
                                 get_relay_probe_deadline(schedule.now, path),
                                 get_rtt_probe_deadline(path, 2 * heartbeat_interval)}));

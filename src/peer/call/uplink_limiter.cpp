@@ -13,10 +13,6 @@ constexpr Duration transient_duration_max = 1500ms;
 /// A report this long after the return to the full rate starts a new series.
 constexpr Duration series_timeout = 16s;
 constexpr Duration drained_duration_min = 4s;
-/// Spans one lost report.
-constexpr Duration report_gap_max = 1200ms;
-/// Outlasts the longest period of the low rate, in which a slow uplink has no backlog.
-constexpr Duration slow_uplink_lifetime = 60s;
 /// A failed return can lose a second of speech, whereas the low rate loses only quality.
 constexpr Backoff return_delay{24s, 48s};
 
@@ -30,10 +26,6 @@ void UplinkLimiter::add_frame(std::size_t size) {
 }
 
 void UplinkLimiter::handle_backlog(TimePoint now, std::uint32_t delivered_kbps) {
-  queue_start_time_ = queue_time_ + report_gap_max < now ? now : queue_start_time_;
-  if (queue_start_time_ + transient_duration_max <= now) {
-    slow_uplink_expiry_ = now + slow_uplink_lifetime;
-  }
   // A queue that the low rate had drained, and that is back, is the call's own and will overflow.
   const bool had_drained =
       std::exchange(queue_time_, now) + drained_duration_min <= low_rate_expiry_;
@@ -54,13 +46,6 @@ void UplinkLimiter::handle_backlog(TimePoint now, std::uint32_t delivered_kbps) 
   low_rate_expiry_ =
       now + (failed_return_count_ == 0 ? get_ramp_duration()
                                        : return_delay.get_limit(failed_return_count_ - 1));
-}
-
-void UplinkLimiter::hold_limit(TimePoint now) {
-  if (is_low_rate(now) && is_backlog_persistent()) {
-    report_time_ = now;
-    low_rate_expiry_ = std::max(low_rate_expiry_, now + get_ramp_duration());
-  }
 }
 
 bool UplinkLimiter::is_backlog_persistent() const {

@@ -14,16 +14,12 @@ class UplinkLimiter {
   /// Takes the size of each frame that is sent at the full rate.
   void add_frame(std::size_t size);
   void handle_backlog(TimePoint now, std::uint32_t delivered_kbps);
-  /// Keeps a limit from rising, because no report of a backlog can arrive.
-  void hold_limit(TimePoint now);
 
   bool is_low_rate(TimePoint now) const { return now < low_rate_expiry_; }
   /// Returns nothing once the limit has reached the full rate.
   std::optional<double> get_limit_kbps(TimePoint now) const;
   /// Returns whether the reports span more time than one stall or one overloaded relay explains.
   bool is_backlog_persistent() const;
-  /// Returns whether reports, even of a queue that needs no limit, have recently lasted that long.
-  bool has_slow_uplink(TimePoint now) const { return now < slow_uplink_expiry_; }
 
  private:
   /// Returns the time after a report in which the limit would rise from 0 to the full rate.
@@ -34,9 +30,6 @@ class UplinkLimiter {
   TimePoint report_time_ = never;
   /// Of the latest report, even of a queue that needs no limit.
   TimePoint queue_time_ = never;
-  /// The first of the latest consecutive reports of any kind.
-  TimePoint queue_start_time_ = never;
-  TimePoint slow_uplink_expiry_ = never;
   TimePoint low_rate_expiry_ = never;
   /// The returns to the full rate that have caused a backlog again, in this series.
   int failed_return_count_ = 0;
