@@ -32,3 +32,16 @@ Public addresses stay open. The directory could vouch for the other end's IP and
 an address in each session row, and a call could not move to a new network or relay while the directory is down.
 
 A distant call also sends [up to 25 packets of audio](../decisions/ring-latency.md#distant-calls) to the source of an authentic probe before its echo, so an end that can forge its source can aim those too.
+
+## Audio before the echo
+
+One forged probe drew all 25 packets, of any size. They are now limited to three times the bytes that the direct path has delivered, as in QUIC
+(`EarlyAnswerTest.OneForgedProbeDrawsAtMostThreeTimesItsSizeInAudio`, which drew 1,700 bytes for 271 before).
+
+| `distant-calls`, one run each | Failed calls of about 990 | Of those, not forced by the links |
+|---|---|---|
+| 25 packets | 20.8% | 31 |
+| Three times the bytes (kept) | 23.4% | **54** |
+| None: "Try sending no audio to a direct address before its echo" | 27.8%, above the scenario's 25% | 99 |
+
+The last was reverted. It would not close this entry either, since the probes and signals remain.

@@ -116,7 +116,30 @@ a trial, but not behind a policer. `FullUplinkTest` failed in 25 of 48 cases, wi
 **Open.**
 
 - The other three cases, 20 kbit/s behind a buffer of one packet, deliver about 90%: `SlowCalleeTest.ExpectedFailureLowRateFitsABufferOfOnePacket`.
-- A callee with 20 to 40 kbit/s often loses its ring with `permit_expired`, as in 0.2: the probes of the setup queue ahead of the permit's renewals. Since `answer` needs a
-  permit too, an immediate answer no longer avoids that. Test: `SlowCalleeTest.ExpectedFailureRingLastsBehindADeepBuffer`.
 - Real TCP also acknowledges the other direction, which the emulator does not model, so the low rate takes about 26 kbit/s. At 20 to 30 kbit/s a real end lost 32 to 50% of its frames.
   Test: `SlowCalleeTest.ExpectedFailureLowRateFitsBesideTcpAcknowledgements`.
+
+## A ring behind a queue
+
+A callee with 20 to 40 kbit/s often lost its ring, or its answer, with `permit_expired`. The first permit is requested on an idle link. The punch, the reservations and the signals
+then fill the buffer within a second, and the renewal was timed by the first permit's round trip.
+
+**Fix.** The renewal comes earlier by twice the amount by which the fastest path's latest round trip exceeds the typical one. Its rate stays under one in 400 ms.
+
+The cells have the lost rings of eight in `DropTailFixture`, before and after. That fixture delays a permit by the queue, but does not drop it or charge its bytes.
+
+| Buffer | Up to 1 s | 1.5 s | 2 s | 3 s |
+|---|---|---|---|---|
+| 15 kbit/s | 0, 0 | 8, 0 | 8, **8** | 8, **8** |
+| 20 | 0, 0 | 8, 0 | 8, **4** | 8, **4** |
+| 30 | 0, 0 | 4, 0 | 4, 0 | 4, **3** |
+| 40 | 0, 0 | 0, 0 | 0, 0 | 0, 0 |
+
+**Tests.** `SlowRingTest.RingLastsBehindADeepBuffer` was the expected failure. `ExpectedFailureRingLastsBehindABufferOf3Seconds` shows what remains: the setup itself would have to send less before it can know the link's rate.
+
+## A limit that holds while no report can arrive (failed)
+
+At 8 kbit/s over TCP, the sender's limit rises to the full rate while its connections are stalled, because the reports that would lower it cannot be measured.
+"Try one request at a time for an end with a slow uplink and no path" holds the limit while the end yields, and starts the low rate when a slow end loses its paths.
+With the second of these, 11 of 16 calls at 8 kbit/s were silent for 10 s, against 9, and 2 of 16 at 12 kbit/s, against none. The first alone was measured only in
+[the loss of the pool](pool-loss-drops-call.md#one-request-at-a-time-failed), where it gained nothing. It was reverted, and the three expected failures of slow links stay.

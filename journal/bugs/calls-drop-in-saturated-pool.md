@@ -78,6 +78,18 @@ A full relay now demands [the low rate](../decisions/low-rate.md) of as few call
 | Without the reserve | 1.5, 3.0, 3.5% | 0.28, 0.36, 0.28% | 124, 145, 142 s |
 | With uplink kept for [a backlog of presence](K16.md), and other changes | **6.8**, **11.0**, 5.0% | 0.38, 0.59, 0.37% | 35, 47, 36 s |
 
-**Open.** By calculation, if one supernode has over 78% of a full pool's uplink, the others cannot carry its calls even at the low rate.
+By calculation, if one supernode has over 78% of a full pool's uplink, the others cannot carry its calls even at the low rate.
 `UnevenPoolTest` fills a pool of four with calls and removes its largest supernode. At 50% and 75% of the uplink no call drops; the reserve had covered only the first.
-At 85%, 42 of 124 ends lose their call, which is the expected failure.
+At 85%, 42 of 124 ends lost their call.
+
+## Equal shares
+
+**Fix.** A relay that has refused calls without a path for 2 s, even at the low rate, admits them, and gives each of its calls an equal share, down to 5 kbit/s.
+The delay lets a call first try every relay that it knows, so calls do not crowd onto one while another has room. The wire is unchanged.
+
+**Test.** `UnevenPoolTest.CallsSurviveTheLossOfMostOfTheUplink` was the expected failure.
+
+**Cost.** Every call of such a relay loses frames, about a third at 85% by calculation, where before a third of the calls ended and the rest kept theirs.
+
+**Open.** At 88%, 14 ends are silent for 10 s or lose their call; at 90%, 36; at 92%, 104 of 234. The shares are then 15 to 10 kbit/s, which would carry some audio. The loss was not traced; a relay cannot tell
+a state from audio, and the ends' searches may use up the share. `ExpectedFailureCallsSurviveTheLossOfNearlyAllOfTheUplink` shows it at 90%.

@@ -75,3 +75,27 @@ one of `split-group-presence` on seed 2 instead of seed 4, and 11 of 394 of `poo
 **Open.** At 20 kbit/s and below, states, signals and handshakes still fill the uplink: `VerySlowPoolLossTest.ExpectedFailureCallIsNeverSilentFor10Seconds`. The calls that
 `pool-loss-slow-ends` still drops were not traced by packet; its slowest ends have 30 to 85 kbit/s, and also attach and resume. One budget for all that an end sends without a path would be the next step. A relay-only end does not search.
 About 2% of the calls of `pool-loss-drops-call` still fail, because they are dialled while no supernode is known.
+
+## One request at a time (failed)
+
+A dropped call of `pool-loss-slow-ends` was traced by packet. Its slow end had 53 kbit/s over TCP, and offered up to 310 while it had no path: copies for dead relays, signals to three routers and
+through three attachments, and parallel handshakes. Its pacing had expired, because no report of a backlog can arrive without a path. The ends met after 5 s, but the uplink had
+dropped segments of the new relay's connection, which then stalled for 4 s more.
+
+"Try one request at a time for an end with a slow uplink and no path" has these changes, and was reverted. The fixture's column has the calls of 24 with a silence of 10 s at 15 kbit/s, over UDP and TCP.
+
+| Change | Fixture | Dropped calls of the scenario |
+|---|---|---|
+| None | 10, 17 | 7 on seeds 1 to 4; in a later build, 10 on seeds 1 to 8 |
+| One reservation at a time | 8, 14 | |
+| Probes of silent relays back off | 7, 15 | |
+| One signal at a time | 10, 13 | |
+| The limit does not rise | 10, 18 | |
+| Half as much audio | 6, 17 | |
+| Those five | 9, 12 | |
+| Pacing, the low rate and one copy, if the end was congested | | 2 on seeds 1 to 4; in the later build, 10 on seeds 1 to 8 |
+| The same, only after a backlog of 1.5 s | 10, 13 | 10 on seeds 1 to 8 |
+| The first of these two, and the five | | 4 on seeds 1 to 4 |
+
+The gain of the first four seeds was noise. The call's share is only part of the load: attaches, the directory's requests and retransmissions of links also fill the buffer. Not tried: an
+`UplinkScheduler` for every client, at the rate that its call has measured.

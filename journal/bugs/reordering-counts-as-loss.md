@@ -11,3 +11,13 @@ A paced call waits 1.5 to 2.3 s before it looks for another relay.
 **Cost.** None known.
 
 **Tests.** `BacklogDetectorTest.ReorderedBurstsAreNoOverflow` failed without the fix. `scenarios/cases/reordered-burst-paces-call.toml` is the case.
+
+## Stalls of TCP
+
+With that fix, one of five fresh seeds still had a gap of 2.4 s, in a call between two TCP ends with ample uplinks. Two or three retransmissions in a row gave one window a growing delay and few frames,
+which the detector took for a slow uplink. It now needs two such windows in a row, unless it has required a limit within the last minute
+(`BacklogDetectorTest.ThreeTcpStallsInARowRequireNoLimit`).
+
+**Cost.** A slow TCP uplink is first limited 0.5 s later. At 12 kbit/s and a fixed rate, one of eight calls was then silent for 10.2 s, against a longest silence of 8.5 s.
+
+The case then kept every promise on its own seed and on 7101 to 7111. The longest gaps were 1.2 to 1.8 s, but **2.01 s** on seed 7107, which misses the expectation and was not traced.

@@ -40,7 +40,7 @@ costs no round trip and no request, and is the option to try before permits come
 
 `CallTest::connect_call` gives the answer's permit no latency. Two tests of path selection fail if the audio starts 50 ms after the answer, for any
 reason: `LeavesARelayWhoseQueueGrowsAndLosesNoFrame` and `SignalsAreNotPacedDuringTheMoveToTcp`. That was not traced.
-A review swept the permit's round trip. `GrowingQueuePhaseTest` is the expected failure: from 50 to 180 ms, an end is still on the relay after 2 s, but no frame is lost.
+A review swept the permit's round trip. From 50 to 180 ms, an end was still on the relay after 2 s, which [is fixed](../bugs/call-leaves-growing-queue-late.md).
 The move to TCP passed at every delay from 20 to 300 ms in that later build.
 
 ## The caller's clock, as built

@@ -34,6 +34,18 @@ TEST_P(HairpinTest, UserOfTheOnlySupernodeCallsAndIsCalled) {
   expect_call(supernode, client, CallId{2});
 }
 
+// journal/bugs/sole-supernode-without-hairpin-is-uncallable.md
+TEST_P(HairpinTest, ExpectedFailureOtherClientBehindTheSameNatAttaches) {
+  const WholePeer& supernode = add_user("ann", GetParam());
+  WholePeer& neighbor = add_peer();
+  network.filter = [&](const Packet& packet) {
+    return packet.destination.address != supernode.host.address ||
+           (packet.source != supernode.host.address && packet.source != neighbor.host.address);
+  };
+  ASSERT_EQ(get_outcome(neighbor.run_command(make_sign_in("bob"))), ok);
+  EXPECT_TRUE(neighbor.wait_until_attached(2min));
+}
+
 INSTANTIATE_TEST_SUITE_P(Modes, HairpinTest,
                          testing::Values(SupernodeMode::always, SupernodeMode::automatic));
 
