@@ -22,6 +22,16 @@ So erasures stay. A comparison of IP addresses would separate neither containers
 
 **Test:** `ExpectedFailureTwinOfACutOffMemberErasesNothing`.
 
+## A cloned machine
+
+A clone's resume looks like a reboot, so whatever excludes its original must happen at every resume. The witnesses used to learn of it only from the device, up to 42 minutes later. One replica now sends each roster its resumes, 16 bytes each,
+within 6 s (`ClonedMachineTest`, which failed before). That only adds refusals of sessions that the directory refuses too, so no model changed.
+
+It costs up to one more directive for each member every 5 s, and one a second in a storm. It is not repeated, and stops at 60 resumes a second of a roster, because the replicas' links are what a flash restart fills.
+The device's own confirmation covers the rest. Closing the gap needs a fence before each resume's grant. Absent witnesses would then stop resumes, which the storm's promise forbids.
+
+**Test:** `ClonedMachineTest.ExpectedFailureWitnessesRefuseTheOriginalAtTheClonesGrant`.
+
 ## A takeover that `restore` loses
 
 If the backup precedes a takeover, and nobody who knows of it can be reached, the restored directory holds the state of a run without it. It must serve the replaced login, or end every session at each `restore`. An abandoned directory that still runs
@@ -45,3 +55,13 @@ those shows who is invisible. So every question would need the caller's signed i
 the user's index group would still know. That is a cost and no proof, and it was not attempted.
 
 **Test:** `ExpectedFailureRingQuestionsDoNotShowAnInvisibleUsersSignOut`.
+
+## Late news of a takeover
+
+Neither of these lets a replaced session ring.
+
+- Members that joined after a takeover have its floor, but not its installation. They stop the replaced device, which reports `superseded` only when the directory is back. A page could read the installation from the store. But after a copy's resume that is the copy's,
+  and the original would be told of another device's login. So it needs a new stored field, and a read for each row. That was not attempted.
+- Members keep a user's call parties in memory. If all have restarted and no notice arrives, a replaced session's call ends at its next validation. Storing the parties would put a sync before every ring.
+
+**Test:** `WitnessedRestartTest.ExpectedFailureWitnessesThatJoinedLaterReportATakeover`, for the first.

@@ -89,10 +89,15 @@ bool FloorTable::is_list_outdated(const link::SessionId& session,
       detail != details_.end() && detail->second.list_version > list_version) {
     return true;
   }
+  return find_confirmed_list_version(session) > list_version;
+}
+
+std::uint32_t FloorTable::find_confirmed_list_version(const link::SessionId& session) const {
   const auto process = processes_.find(session.user);
   return process != processes_.end() &&
-         get_login_epoch(process->second.epoch) == get_login_epoch(session.epoch) &&
-         process->second.list_version > list_version;
+                 get_login_epoch(process->second.epoch) == get_login_epoch(session.epoch)
+             ? process->second.list_version
+             : 0;
 }
 
 bool FloorTable::is_presence_outdated(const link::SessionId& session,
@@ -125,16 +130,16 @@ bool FloorTable::add_unstored_choice(UserId user, directory::InvisibilityVersion
 bool FloorTable::has_other_process(const crypto::TicketClaims& claims) const {
   const auto process = processes_.find(claims.user);
   return process != processes_.end() && process->second.epoch == claims.epoch &&
-         process->second.key_prefix != get_key_prefix(claims);
+         process->second.key_prefix != 0 && process->second.key_prefix != get_key_prefix(claims);
 }
 
 bool FloorTable::record_process(const crypto::TicketClaims& claims, std::uint32_t list_version) {
-  if (const auto process = processes_.find(claims.user);
-      process != processes_.end() &&
-      get_login_epoch(process->second.epoch) == get_login_epoch(claims.epoch)) {
-    list_version = std::max(list_version, process->second.list_version);
-  }
+  list_version = std::max(list_version, find_confirmed_list_version({claims.user, claims.epoch}));
   return raise_process(claims.user, {claims.epoch, list_version, get_key_prefix(claims)});
+}
+
+bool FloorTable::record_resume(const link::SessionId& session) {
+  return raise_process(session.user, {session.epoch, find_confirmed_list_version(session)});
 }
 
 bool FloorTable::raise_process(UserId user, const ProcessRecord& record) {

@@ -51,6 +51,9 @@ class FloorTable {
   /// Returns whether the record has changed.
   bool record_process(const crypto::TicketClaims& claims, std::uint32_t list_version);
 
+  /// The directory has resumed `session`, whose key is not known. Returns whether that is news.
+  bool record_resume(const link::SessionId& session);
+
   void erase_users(const std::function<bool(UserId)>& predicate);
 
   bool needs_snapshot() const { return needs_snapshot_; }
@@ -65,7 +68,7 @@ class FloorTable {
   struct ProcessRecord {
     Epoch epoch{};
     std::uint32_t list_version = 0;
-    /// The first bytes of the ticket's signing key.
+    /// The first bytes of the ticket's signing key, or 0 until its confirmation.
     std::uint32_t key_prefix = 0;
     auto operator<=>(const ProcessRecord&) const = default;
   };
@@ -81,6 +84,7 @@ class FloorTable {
 
   bool raise_login_epoch(UserId user, std::uint32_t login_epoch);
   void raise_detail(UserId user, const Detail& detail);
+  std::uint32_t find_confirmed_list_version(const link::SessionId& session) const;
   bool raise_process(UserId user, const ProcessRecord& record);
   void mark_changed(UserId user);
   void clear_changes();

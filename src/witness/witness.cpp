@@ -160,6 +160,13 @@ void Witness::handle_directive(TimePoint now, const Endpoint& source, std::size_
     } else if (directive.has_update()) {
       apply_update(*membership, directive.update());
     }
+    const directory::proto::Resumes& resumes = directive.resumes();
+    for (int index = 0; index < resumes.users_size(); ++index) {
+      if (state.get_table().record_resume(
+              {UserId{resumes.users(index)}, Epoch{resumes.epochs(index)}})) {
+        store_.mark_changed();
+      }
+    }
     // A page may have raised the floor of a fence already, and pages are not synced one by one.
     if (directive.has_fences() || state.is_loaded(id, *membership) != was_loaded) {
       store_.mark_changed();

@@ -258,6 +258,9 @@ void ReplicatedState::apply_sign_in(const SignInCommand& command, std::uint8_t p
                               login.date_error_ms);
   }
   row.session_id = command.session_id;
+  if (is_resume && row.starts_login == 0) {
+    rosters_.add_resume({row.user, row.get_epoch()});
+  }
   row.hint = command.hint;
   row.hint_sequence = 0;
   row.previous_write_sequence = static_cast<std::uint8_t>(std::exchange(row.write_sequence, 0));

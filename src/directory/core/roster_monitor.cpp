@@ -186,6 +186,21 @@ bool RosterMonitor::request_update(TimePoint now, std::uint64_t position) {
   return is_finished;
 }
 
+void RosterMonitor::add_resumes(TimePoint now, std::span<const Resume> resumes) {
+  for (const Resume& resume : resumes) {
+    if (std::cmp_equal(resumes_.users_size(), directive_resumes_max)) {
+      return;
+    }
+    resumes_.add_users(to_underlying(resume.user));
+    resumes_.add_epochs(to_underlying(resume.epoch));
+    // Half a directive leaves room for the next second's.
+    resume_time_ =
+        std::min(resume_time_, std::cmp_less(2 * resumes_.users_size(), directive_resumes_max)
+                                   ? now + directive_interval
+                                   : now);
+  }
+}
+
 proto::WitnessedChoices RosterMonitor::collect_choices(TimePoint now) {
   proto::WitnessedChoices choices = choices_.finish_round(get_range(roster_));
   if (choices_.has_requests()) {
@@ -239,6 +254,17 @@ void RosterMonitor::poll_directives(TimePoint now, const Inputs& inputs,
         add_directive(index, std::move(directive), output);
       }
     }
+  }
+  if (resume_time_ <= now) {
+    resume_time_ = no_deadline;
+    for (std::size_t index = 0; index < members_.size(); ++index) {
+      if (members_[index].is_present() && !members_[index].notice_source) {
+        proto::Directive directive = build_directive(index, ++last_nonce_);
+        *directive.mutable_resumes() = resumes_;
+        add_directive(index, std::move(directive), output);
+      }
+    }
+    resumes_.Clear();
   }
   for (std::size_t index = 0; index < members_.size(); ++index) {
     if (const auto first_user = choices_.take_request(index)) {

@@ -89,10 +89,15 @@ class RosterMonitor {
   /// Returns whether a fence quorum, or every signer that answers, has the journal's floors through
   /// `position`. Otherwise it sends them now, whatever this replica's rank.
   bool request_update(TimePoint now, std::uint64_t position);
+  /// Call every second at one replica. The members then refuse those users' earlier processes. Each
+  /// device's own confirmation makes up for what is lost or dropped.
+  void add_resumes(TimePoint now, std::span<const Resume> resumes);
   /// Call every second at one replica. Returns the choices that the last call has asked for.
   proto::WitnessedChoices collect_choices(TimePoint now);
   void poll_directives(TimePoint now, const Inputs& inputs, std::vector<OutgoingDirective>& output);
-  TimePoint poll_timeout() const { return std::min(fences_.poll_timeout(), member_timeout_); }
+  TimePoint poll_timeout() const {
+    return std::min({fences_.poll_timeout(), member_timeout_, resume_time_});
+  }
 
   /// Returns the key that must have signed `report`, unless it answers none of the directives.
   std::optional<crypto::PublicKey> find_reporter_key(const proto::WitnessReport& report) const;
@@ -188,6 +193,9 @@ class RosterMonitor {
   TimePoint member_timeout_;
   FenceRunner fences_;
   ChoiceCollector choices_;
+  /// For the next call of poll_directives from `resume_time_` on.
+  proto::Resumes resumes_;
+  TimePoint resume_time_ = no_deadline;
   bool has_successor_ = false;
   /// See proto::Directive.
   std::uint32_t retirement_mark_ = 0;

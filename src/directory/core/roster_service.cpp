@@ -140,6 +140,9 @@ bool RosterService::handle_entry(TimePoint now, const RosterEvents& events) {
   for (const UserId user : events.fence_users) {
     update_fence(now, user);
   }
+  if (resumes_.size() < monitors_.size() * directive_resumes_max) {
+    resumes_.insert(resumes_.end(), events.resumes.begin(), events.resumes.end());
+  }
   const TimePoint previous_timeout = timeout_;
   publish_timeout();
   return timeout_.load() < previous_timeout;
@@ -441,7 +444,22 @@ void RosterService::propose_commands(TimePoint now, std::vector<proto::RosterCom
   }
 }
 
+void RosterService::distribute_resumes(TimePoint now) {
+  std::ranges::sort(resumes_, {}, &Resume::user);
+  for (auto& [position, monitor] : monitors_) {
+    const proto::LiveRoster& roster = monitor.get_roster();
+    if (table_.is_current(roster) && !roster.is_retiring() &&
+        state_.get_replica_rank(position) == 0) {
+      const UserRange range = get_range(roster);
+      monitor.add_resumes(now, {std::ranges::lower_bound(resumes_, range.first, {}, &Resume::user),
+                                std::ranges::upper_bound(resumes_, range.last, {}, &Resume::user)});
+    }
+  }
+  resumes_.clear();
+}
+
 void RosterService::maintain_rosters(TimePoint now) {
+  distribute_resumes(now);
   for (RosterMonitor& monitor : monitors_ | std::views::values) {
     for (const UserId user : monitor.update_erasures(now)) {
       fence_checks_.emplace(now, user);

@@ -81,6 +81,7 @@ class RosterService {
   std::optional<Duration> find_wait_before(TimePoint now, UserId user,
                                            std::uint64_t position) const;
   void propose_fence_ends(TimePoint now);
+  void distribute_resumes(TimePoint now);
   void maintain_rosters(TimePoint now);
   std::optional<proto::RosterCommand> find_roster_command(TimePoint now, RosterMonitor& monitor);
   /// Returns whether the predecessors know of `successor`, and tells them otherwise.
@@ -107,6 +108,8 @@ class RosterService {
   RosterPlanner planner_;
   RecordAdoption adoption_;
   bool is_record_outdated_ = true;
+  /// Since the last maintenance.
+  std::vector<Resume> resumes_;
   RateLimiter page_limiter_;
   RateLimiter presence_update_limiter_;
   SharedRateLimiter notice_limiter_;

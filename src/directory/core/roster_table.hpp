@@ -27,6 +27,12 @@ struct Fence {
   std::uint32_t installation_tag = 0;
 };
 
+/// A resume that has kept its login.
+struct Resume {
+  UserId user{};
+  Epoch epoch{};
+};
+
 /// What one log entry has done, for the parts of a replica that keep timers.
 struct RosterEvents {
   struct Renewal {
@@ -38,12 +44,13 @@ struct RosterEvents {
   std::vector<Renewal> renewals;
   /// The users whose fence has started or ended.
   std::vector<UserId> fence_users;
+  std::vector<Resume> resumes;
   /// The positions that query_quorum and confirm_quorum have named.
   std::vector<std::uint64_t> quorum_queries;
   std::vector<std::uint64_t> quorum_confirmations;
 
   bool is_empty() const {
-    return !has_roster_change && fence_users.empty() && quorum_queries.empty() &&
+    return !has_roster_change && fence_users.empty() && resumes.empty() && quorum_queries.empty() &&
            quorum_confirmations.empty();
   }
 };
@@ -60,6 +67,12 @@ class RosterTable {
   void start_fence(const Floor& floor, bool is_first_login);
   /// Follows a revocation or an `invisible`. Only a rolled-back device needs the witnesses for it.
   void add_detail(const Floor& floor);
+  /// Changes no state.
+  void add_resume(const Resume& resume) {
+    if (!rosters_.empty()) {
+      events_.resumes.push_back(resume);
+    }
+  }
   /// Returns whether the command has taken effect.
   bool apply_command(const proto::RosterCommand& command);
   RosterEvents take_events() { return std::exchange(events_, {}); }

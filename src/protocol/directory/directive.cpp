@@ -25,6 +25,7 @@ constexpr std::size_t floor_size_max = 39;
 /// The other fields of a directive, and those of a page.
 constexpr std::size_t directive_base_size_max = 112;
 static_assert(body_offset + directive_base_size_max + floors_size_max <= datagram_size_max);
+static_assert(directive_resumes_max * 2 * sizeof(std::uint64_t) + 6 <= floors_size_max);
 static_assert(directive_fences_max * floor_size_max <= floors_size_max);
 
 wire::Writer encode_signed_content(std::string_view label, const crypto::PublicKey& member_key,
@@ -131,6 +132,7 @@ std::optional<proto::Directive> verify_directive(const crypto::Suite& suite,
   auto directive = wire::parse_message<proto::Directive>(datagram.subspan(body_offset));
   if (directive &&
       !(directive->first_user() <= directive->last_user() &&
+        directive->resumes().users_size() == directive->resumes().epochs_size() &&
         are_floors_valid(*directive, directive->fences(), directive_fences_max) &&
         are_floors_valid(*directive, directive->page().floors(), directive_floors_max) &&
         are_floors_valid(*directive, directive->update().floors(), directive_floors_max))) {

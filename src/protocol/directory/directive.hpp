@@ -16,6 +16,7 @@ namespace cedarline::directory {
 /// Of a page or an update.
 inline constexpr std::size_t directive_floors_max = 80;
 inline constexpr std::size_t directive_fences_max = 24;
+inline constexpr std::size_t directive_resumes_max = 60;
 inline constexpr std::size_t report_choices_max = 32;
 inline constexpr std::size_t fence_parties_max = 4;
 
