@@ -89,6 +89,22 @@ TEST_F(SessionValidatorTest, ClientsOfALargeCutOffPoolPollAThousandTimesASecondI
   EXPECT_NEAR(poll_count * supernode_count * primary_client_count / to_seconds(duration), 1000, 50);
 }
 
+// journal/bugs/K32.md
+TEST_F(SessionValidatorTest, ExpectedFailureOnlyClientThatReachesTheDirectoryLearnsInTime) {
+  validator.set_notice_route(network.now,
+                             {overlay::NoticeRoute::State::directory_silent, 300, 100});
+  bool has_polled = false;
+  network.filter = [&](const Packet& packet) {
+    has_polled |= packet.source == device.host.address;
+    return true;
+  };
+  network.run_until([&] { return has_polled; }, 1min);
+  network.filter = nullptr;
+  network.run_for(1s);
+  add_signed_in_device("ann");
+  EXPECT_TRUE(wait_until_superseded(5s));
+}
+
 TEST_F(SessionValidatorTest, LateAnswerToAnEarlierRequestEndsNoRetries) {
   bool is_reply_delayed = false;
   network.filter = [&](Packet& packet) {

@@ -229,6 +229,32 @@ TEST_P(RepeatedRestartTest, StoppedUserIsUnknownWithRestartsEvery4Seconds) {
   EXPECT_EQ(restart_pool_repeatedly(4s), Presence::unknown);
 }
 
+TEST_P(RepeatedRestartTest, ExpectedFailureStoppedUserGoesOfflineWithRestartsEvery4Seconds) {
+  EXPECT_EQ(restart_pool_repeatedly(4s), Presence::offline);
+}
+
+// journal/bugs/restarting-pool-shows-dead-users-online.md
+TEST_P(RepeatedRestartTest, ExpectedFailureFalseClaimOfRestartsShowsNobodyOffline) {
+  PresenceDevice& watcher = add_contact_at(0);
+  PresenceDevice& late_contact = add_contact_at(0);
+  network.run_for(20s);
+  for (std::size_t index = 0; index < GetParam(); ++index) {
+    restart_supernode(index);
+  }
+  attach_again(watcher);
+  PresenceRequester stranger(*this, allocate_address(), "stranger");
+  presence::pb::Request request;
+  request.mutable_subscribe()->set_is_overdue(true);
+  for (const Address& address : pool) {
+    stranger.send_request(address, link::Channel::presence_server,
+                          wire::serialize_message(request));
+  }
+  network.run_for(presence::handover_duration - 2s);
+  attach_again(late_contact);
+  network.run_for(20s);
+  expect_everyone_stayed_online();
+}
+
 /// One group at the bound's round-trip time, with a watcher at each member.
 struct LostBroadcastTest : testing::Test, PresenceNetwork {
   /// Returns the longest lag of changes after which the publishing member sends nothing for
