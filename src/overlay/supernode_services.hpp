@@ -54,7 +54,7 @@ class SupernodeHost {
   /// Returns the distinct other supernodes at which clients say that they are attached, in order.
   virtual std::vector<Address> list_other_attachments() const { return {}; }
   /// Asks each primary client to move to one of `supernodes`, until this is called with none.
-  virtual void set_redirection_targets(std::vector<Address> /*supernodes*/) {}
+  virtual void set_redirection_targets(const std::vector<Address>& /*supernodes*/) {}
 
   /// Returns the directory's latest estimate of the pool size; at least 1.
   virtual std::uint32_t get_supernode_count() const = 0;

@@ -93,8 +93,8 @@ class AttachmentHost final : public overlay::SupernodeHost {
   std::vector<Address> list_other_attachments() const override {
     return clients_.list_other_attachments();
   }
-  void set_redirection_targets(std::vector<Address> supernodes) override {
-    redirection_targets_ = std::move(supernodes);
+  void set_redirection_targets(const std::vector<Address>& supernodes) override {
+    redirection_targets_ = supernodes;
   }
   std::uint32_t get_supernode_count() const override;
   TimePoint get_supernode_count_time() const override { return supernode_count_time_; }
