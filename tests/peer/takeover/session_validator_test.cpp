@@ -93,9 +93,12 @@ TEST_F(SessionValidatorTest, ClientsOfALargeCutOffPoolPollAThousandTimesASecondI
 TEST_F(SessionValidatorTest, ExpectedFailureOnlyClientThatReachesTheDirectoryLearnsInTime) {
   validator.set_notice_route(network.now,
                              {overlay::NoticeRoute::State::directory_silent, 300, 100});
+  network.run_for(2min);
   bool has_polled = false;
   network.filter = [&](const Packet& packet) {
-    has_polled |= packet.source == device.host.address;
+    has_polled |=
+        packet.source == device.host.address &&
+        packet.datagram.size() > directory::polled_notices_max * directory::single_notice_size;
     return true;
   };
   network.run_until([&] { return has_polled; }, 1min);
