@@ -24,11 +24,12 @@ seats in the presence index, and their empty slots counted as capacity. On seed 
 - **A round lasts at least 5 s.** A false vote needs no measurement, and would otherwise always arrive first.
 - **A verdict is reached at the supernode's own report**, and a gap of 7 s in its reports discards the votes. An auditor needs 9 s to call a target silent.
   A restart therefore evicts nobody.
-- **Silence does not count against a supernode with 8 clients.** Congestion must never cost clients their supernode.
-- **Silence counts only from an auditor with more clients than the target.** A cut path looks the same from both ends. A tester (a model) added two supernodes
+- **Silence does not count against a supernode with a client.** Congestion must never cost clients their supernode. The threshold was 8 at first, and a partition evicted healthy supernodes
+  below it: `StandingTest.PartitionEvictsNoSupernodeThatHasClients` was an expected failure. The count is the supernode's own claim, so the threshold stopped no liar. The cost: one that only a few clients reach is left to the complaints.
+- **Silence counts only from an auditor with clients.** A cut path looks the same from both ends. A tester (a model) added two supernodes
   that reached only the directory to a network with one healthy supernode. They evicted it within 45 s, and every call failed while `status` exited with 0. Of four healthy supernodes
   that could not reach each other for 50 s, three were evicted. Counting auditors that had passed their own audit was rejected, because supernodes in one private network pass
-  each other's. The cost: a pool without clients evicts nobody on silence. A partition can still evict supernodes that have under 8 clients and fewer than their auditors.
+  each other's. The cost: a pool without clients evicts nobody on silence. A partition can still evict one that has no client.
 - **Having no free slots excuses complaints only for a supernode with clients.** An isolated supernode also reports none, and so counted as reachable again.
 - **Complaints cannot evict.** Only clients can see that a listed address is in the operator's private network, because other supernodes may share it.
   Their word is cheap, so its effect is mild, and one client of the supernode outweighs all accounts of one host.

@@ -70,13 +70,13 @@ bool StandingTable::evaluate_votes(Duration time, Record& record, const Claims& 
     return std::ranges::count(record.votes, outcome, &Vote::outcome);
   };
   // Congestion and partitions also cause silence, and neither may cost the clients their supernode.
-  if (claims.client_count >= complaints_max) {
+  if (claims.client_count > 0) {
     std::erase_if(record.votes,
                   [](const Vote& vote) { return vote.outcome == AuditOutcome::silent; });
   }
   const std::size_t failure_count = std::ranges::count_if(record.votes, [&](const Vote& vote) {
-    return vote.outcome == AuditOutcome::drops || (vote.outcome == AuditOutcome::silent &&
-                                                   vote.auditor_client_count > claims.client_count);
+    return vote.outcome == AuditOutcome::drops ||
+           (vote.outcome == AuditOutcome::silent && vote.auditor_client_count > 0);
   });
   const std::size_t success_count = count_votes(AuditOutcome::forwards);
   const bool is_doubtful = record.votes.size() > 2 * success_count;

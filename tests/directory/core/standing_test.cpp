@@ -158,8 +158,7 @@ TEST_F(StandingTest, PartitionBetweenSupernodesWithTheSameClientCountEvictsNobod
   EXPECT_EQ(get_status().supernode_count, 4);
 }
 
-// journal/decisions/supernode-standing.md
-TEST_F(StandingTest, ExpectedFailurePartitionEvictsNoSupernodeThatHasClients) {
+TEST_F(StandingTest, PartitionEvictsNoSupernodeThatHasClients) {
   add_supernodes(4);
   set_client_counts(7);
   supernodes[0].report.client_count = 4;
