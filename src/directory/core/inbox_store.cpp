@@ -42,6 +42,20 @@ std::optional<bool> find_earlier_membership(const auto& changes, UserId user,
   return next != changes.end() ? std::optional(next->is_removal()) : std::nullopt;
 }
 
+/// `unix_time` and `log_date` are those of the report's command.
+DialDate date_dial(const proto::MissedCallReport& report, std::int64_t unix_time,
+                   const std::optional<LogDate>& log_date, LogRules rules) {
+  const std::chrono::seconds age(report.age_seconds());
+  DialDate dial{.time = unix_time - age.count(), .log_date = log_date};
+  if (dial.log_date) {
+    dial.log_date->time -= age;
+  }
+  if (rules >= LogRules::version_0_4 && age <= prompt_report_age_max) {
+    dial.credible_time_max = unix_time + wall_clock_skew_max.count();
+  }
+  return dial;
+}
+
 /// The callee knows the reason best. A report that has waited on its way dates the dial too late.
 /// Returns whether `call` has changed.
 bool correct_entry(proto::StoredEntry& call, const proto::MissedCallReport& report,
@@ -252,14 +266,7 @@ void InboxStore::apply_reports(UserId reporter, const proto::MissedCallReports& 
     const UserId other_user{report.other_user()};
     const UserId callee = report.is_incoming() ? reporter : other_user;
     const UserId caller = report.is_incoming() ? other_user : reporter;
-    const std::int64_t dial_time = unix_time - report.age_seconds();
-    DialDate dial{.time = dial_time, .log_date = log_date};
-    if (log_date) {
-      dial.log_date->time -= std::chrono::seconds(report.age_seconds());
-    }
-    if (has_rules_0_4 && report.age_seconds() <= prompt_report_age_max.count()) {
-      dial.credible_time_max = unix_time + wall_clock_skew_max.count();
-    }
+    const DialDate dial = date_dial(report, unix_time, log_date, rules);
     const bool is_handled = report.is_incoming() && report.is_handled();
     // The callee may have blocked a caller whose call it has just declined.
     if (!(is_handled && has_rules_0_4) && !accepts_missed_call(callee, caller, dial)) {
@@ -271,7 +278,7 @@ void InboxStore::apply_reports(UserId reporter, const proto::MissedCallReports& 
     auto& calls = *inbox.mutable_missed_calls();
     const auto listed = std::ranges::find(calls, dial_id, &proto::StoredEntry::dial_id);
     if (has_rules_0_4 && !is_handled && listed != calls.end()) {
-      if (correct_entry(*listed, report, dial_time)) {
+      if (correct_entry(*listed, report, dial.time)) {
         store_inbox(callee, inbox);
       }
       continue;
@@ -288,7 +295,7 @@ void InboxStore::apply_reports(UserId reporter, const proto::MissedCallReports& 
       erase_entries(calls,
                     [&](const proto::StoredEntry& call) { return call.dial_id() == dial_id; });
     } else {
-      (*calls.Add() = create_entry(inbox, report.reason(), caller, dial_time)).set_dial_id(dial_id);
+      (*calls.Add() = create_entry(inbox, report.reason(), caller, dial.time)).set_dial_id(dial_id);
     }
     if (std::cmp_greater(calls.size(), missed_calls_max)) {
       calls.erase(select_evicted_call(calls, std::mem_fn(&proto::StoredEntry::sender)));
