@@ -84,10 +84,12 @@ struct Peer::Components final : overlay::Listener,
         telemetry(context, session, *this),
         commands(context, session, *this) {
     session.use_attachments(attachments);
-    session.require_lists([this](const directory::SignInGrant& grant) {
-      return presence.has_lists(grant.certificate.claims.user, grant.list_version,
-                                grant.epoch_floor);
-    });
+    session.require_lists(
+        [this](const directory::SignInGrant& grant) {
+          return presence.has_lists(grant.certificate.claims.user, grant.list_version,
+                                    grant.epoch_floor);
+        },
+        std::bind_front(&PresenceClient::adopt_own_key, &presence));
     if (own_config) {
       network_updater = std::make_unique<NetworkUpdater>(
           context, session, attachments, own_config->network, initial_config.network.signing_key);

@@ -99,6 +99,14 @@ void ListSynchronizer::adopt_granted_lists(TimePoint now, const overlay::Session
   }
 }
 
+// The directory gives the key only to those who may see the presence.
+void ListSynchronizer::adopt_own_key(TimePoint now, const overlay::ContactList& first_page) {
+  if (directory_.get_session() != nullptr && !is_book_current()) {
+    set_own_access(now,
+                   {first_page.epoch_floor, first_page.list_version, first_page.own_presence_key});
+  }
+}
+
 // The sums of two different floors and their versions can be equal.
 bool ListSynchronizer::has_granted_lists(const overlay::SessionInfo& session) const {
   const ContactTable::Header& header = book_.get_header();

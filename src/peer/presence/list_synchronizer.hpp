@@ -25,6 +25,8 @@ class ListSynchronizer {
   void start_session(TimePoint now, const overlay::SessionInfo& session);
   /// Follows start_session. Does nothing unless the sign-in has read the lists.
   void adopt_granted_lists(TimePoint now, const overlay::SessionInfo& session);
+  /// Lets the device publish its presence before it has the other pages.
+  void adopt_own_key(TimePoint now, const overlay::ContactList& first_page);
   /// For a restored session.
   void handle_grant(TimePoint now, const overlay::SessionInfo& session);
   /// The stored lists of a restored session lack a block. It has no presence until they are read.

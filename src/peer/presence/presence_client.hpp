@@ -53,6 +53,9 @@ class PresenceClient final : public overlay::Component,
 
   /// Returns whether the device holds the lists of `user` at that version.
   bool has_lists(UserId user, std::uint32_t list_version, std::uint32_t epoch_floor) const;
+  void adopt_own_key(TimePoint now, const overlay::ContactList& first_page) {
+    synchronizer_.adopt_own_key(now, first_page);
+  }
   std::uint32_t get_list_version() const override { return book_.get_header().list_version; }
   directory::InvisibilityVersion get_invisibility_version() const override {
     return chosen_presence_.get_invisibility_version();

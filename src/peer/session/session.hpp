@@ -28,7 +28,9 @@ class Session final : public overlay::Component,
   /// `command.user` is normalized.
   void handle_command(TimePoint now, CommandId id, const Command& command);
 
-  void require_lists(SignIn::ListCheck has_lists) { sign_in_.require_lists(std::move(has_lists)); }
+  void require_lists(SignIn::ListCheck has_lists, SignIn::PageHandler handle_first_page) {
+    sign_in_.require_lists(std::move(has_lists), std::move(handle_first_page));
+  }
 
   /// `attachments` outlives every input. Its search then replaces the probes of supernodes, and
   /// handle_link_datagram must follow each datagram of wire::Family::link.

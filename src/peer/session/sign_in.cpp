@@ -4,6 +4,7 @@
 #include "link/link_table.hpp"
 #include "peer/attachment/supernode_cache.hpp"
 #include "peer/session/errors.hpp"
+#include "peer/session/list_conversion.hpp"
 #include "peer/session/request_key.hpp"
 #include "peer/session/state_location.hpp"
 #include "protocol/directory/location_hint.hpp"
@@ -726,9 +727,10 @@ void SignIn::read_lists(TimePoint now, const Grant& grant) {
           grant.lists = *lists;
           store_provisional_record(now, grant);
         } else {
-          progress_->has_list_timeout = true;
-          fail_attempt(now, {ErrorCode::unavailable,
-                             now < grant_time + list_silence_min ? Duration(1ms) : Duration{}});
+          const bool is_short = now < grant_time + list_silence_min;
+          progress_->has_list_timeout =
+              !is_short || std::exchange(progress_->has_short_list_timeout, true);
+          fail_attempt(now, {ErrorCode::unavailable, is_short ? Duration(1ms) : Duration{}});
         }
       });
 }
@@ -784,6 +786,11 @@ void SignIn::finish_sign_in(TimePoint now, const Grant& grant) {
   progress_.reset();
   has_been_granted_ = true;
   owner_.handle_grant(now, grant, grant.lists);
+  if (handle_first_page_ && !grant.lists && !grant.first_list_page.empty()) {
+    if (const auto page = wire::parse_message<proto::Response>(grant.first_list_page)) {
+      handle_first_page_(now, convert_lists(now, *page));
+    }
+  }
   if (now - grant.request_time > unvalidated_grant_age_max) {
     context_.broadcast.handle_notice_holders_lost(now, /*is_hint_update_pending=*/false);
   }

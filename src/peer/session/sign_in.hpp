@@ -52,6 +52,8 @@ class SignIn {
 
   /// Returns whether the device holds the lists that `grant` names.
   using ListCheck = std::function<bool(const directory::SignInGrant& grant)>;
+  /// Takes the first page of the lists, after a grant that has not waited for the others.
+  using PageHandler = std::function<void(TimePoint now, const overlay::ContactList& page)>;
 
   SignIn(overlay::Context& context, DirectoryClient& client, DeviceStore& device_store,
          TimerQueue& timers, Owner& owner)
@@ -62,7 +64,10 @@ class SignIn {
         owner_(owner) {}
 
   /// From then on, a password sign-in succeeds only together with the lists that the device lacks.
-  void require_lists(ListCheck has_lists) { has_lists_ = std::move(has_lists); }
+  void require_lists(ListCheck has_lists, PageHandler handle_first_page) {
+    has_lists_ = std::move(has_lists);
+    handle_first_page_ = std::move(handle_first_page);
+  }
 
   /// Each cancels the sign-in in progress, or completes it if that is too late. A resume requires
   /// a stored device. That of a restored session `keeps_counter`.
@@ -161,6 +166,8 @@ class SignIn {
     bool is_stalled = false;
     /// The lists may need more than an attempt, so the next grant does not wait for them.
     bool has_list_timeout = false;
+    /// A read of the lists has had too little time to show that.
+    bool has_short_list_timeout = false;
     /// The open attempt waits for the disk or for the lists, which have the attempt's deadline.
     bool is_committing = false;
     /// The open attempt's deadline, or the start of the next attempt.
@@ -269,6 +276,7 @@ class SignIn {
   TimerQueue& timers_;
   Owner& owner_;
   ListCheck has_lists_;
+  PageHandler handle_first_page_;
   TimePoint grant_deadline_;
   /// Shared only so that a callback can detect a cancellation.
   std::shared_ptr<Progress> progress_;

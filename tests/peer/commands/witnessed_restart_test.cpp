@@ -631,6 +631,25 @@ TEST_F(SignInBeforeOutageTest, DeviceWithoutItsLongListsDoesNotRingForABlockedCa
 }
 
 // journal/bugs/session-without-lists.md
+TEST_F(SignInBeforeOutageTest, DeviceWithoutItsLongListsShowsItsPresence) {
+  import_contacts(contacts_max);
+  add_device_before_outage();
+  const std::vector<Contact> contacts = bob->run_command({list_contacts}).contacts;
+  EXPECT_EQ(std::ranges::find(contacts, user, &Contact::user)->presence, Presence::online);
+}
+
+TEST_F(SignInBeforeOutageTest, ReadOfTheListsThatHadLittleTimeIsRepeated) {
+  import_contacts(50);
+  WholePeer& device = add_peer();
+  // The password's hash leaves time for the grant, but not for the second page.
+  device.hashing_duration = command_timeout - 80ms;
+  ASSERT_EQ(get_outcome(device.run_command(make_sign_in(user))), ErrorCode::unavailable);
+  ASSERT_TRUE(wait_until_signed_in(device));
+  kill_replicas();
+  network.run_for(presence_lag_max);
+  expect_mutual_presence(device);
+}
+
 TEST_F(SignInBeforeOutageTest, ExpectedFailureDeviceWithoutItsLongListsSeesAndShowsPresence) {
   import_contacts(contacts_max);
   expect_mutual_presence(add_device_before_outage());

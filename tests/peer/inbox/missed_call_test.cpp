@@ -513,6 +513,18 @@ TEST_F(MissedCallTest, QueuedReportIsNotSentUnderAnotherUsersSession) {
   EXPECT_EQ(list_calls(ann), Lines{"bob offline"});
 }
 
+// journal/bugs/clear-erases-unseen-missed-call.md
+TEST_F(MissedCallTest, ExpectedFailureCallThatAClearErasesHasHadItsEvent) {
+  CEDARLINE_CHECK(list_calls(ann).empty());
+  cut_off_peer(*ann);
+  CEDARLINE_CHECK(dial(bob, "ann") == ErrorCode::unreachable);
+  network.run_for(200ms);
+  network.filter = nullptr;
+  run_successfully(ann, {clear_missed_calls});
+  network.run_for(1min);
+  EXPECT_TRUE(count_events() == 1 || list_calls(ann) == Lines{"bob offline"});
+}
+
 TEST_F(MissedCallTest, RepeatedReportDoesNotUndoAClear) {
   ann->kill_process();
   ASSERT_EQ(dial(bob, "ann"), ErrorCode::unreachable);
