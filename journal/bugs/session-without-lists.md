@@ -40,6 +40,13 @@ My first version repeated the read in every attempt. With commits of 1.3 s, long
 Two tests had passed by their random stream, and were changed. `BlockedContactSeesNoPresence` expected `offline` after 25 s, although the earlier presence may stay for 30; it now also checks that a new presence is never shown.
 `KeyThatOneUserRequestedDoesNotReachTheNextUserOfTheDevice` missed a request that was sent over a link; it still fails without its rule.
 
+## The device's own presence
+
+A later run with 300,000 clients broke `presence_lag` once more. A link came up 1.5 s before the sign-in's deadline, the read timed out, the next attempt skipped it, and the directory died 0.5 s later. The user showed as offline for 312 s.
+
+A read that had under 1.5 s is now repeated once. And a device that goes on without its lists takes its presence key from the grant's first page, so its contacts see it. That key is not stored, so a restart in the outage loses it.
+`ReadOfTheListsThatHadLittleTimeIsRepeated` and `DeviceWithoutItsLongListsShowsItsPresence` failed before.
+
 ## Open
 
 Longer lists, or over 256 entries through a tunnel, could not arrive within the sign-in's 5 s on a slow path. The sign-in does not wait for them, since its user could not call meanwhile:
@@ -47,6 +54,6 @@ Longer lists, or over 256 entries through a tunnel, could not arrive within the 
 
 **Why no design keeps everything here.** A list of 5,000 names is over 40 kB, which a path of 64 kbit/s cannot deliver in 5 s. Only the directory knows it. So a sign-in there is either refused, or succeeds before the device knows its contacts,
 and the directory can fail at that moment. The device then cannot see their presence. Refusing would keep this promise by taking the calls away too.
-That does not cover the device's own presence, which needs only its key, nor faster paths. Neither was attempted.
+That does not cover faster paths, for which nothing was attempted.
 
 Nor does an attempt that follows such a timeout. A kill just after the reply [no longer loses the lists](kill-after-sign-in-loses-lists.md).
