@@ -164,7 +164,8 @@ code of its time, and names commits. All testers and reviewers in it are models.
 The current figures are in the manual: [storms](../docs/storms.md) and [performance](../docs/performance.md). These entries have every run, also the invalid ones.
 
 - [baresip-behind-nat](results/baresip-behind-nat.md): An unchanged SIP phone through idle time, holds, a new NAT port and a restart.
-- [flash-at-full-size](results/flash-at-full-size.md): Why 300,000 clients do not recover from a restart of 90%.
+- [flash-at-full-size](results/flash-at-full-size.md): How 300,000 clients recover from a restart of 90%, and why they first did not.
+- [outage-at-full-size](results/outage-at-full-size.md): 300,000 clients in a storm with a power cut and an outage.
 - [overload-side-by-side](results/overload-side-by-side.md): The budgets together against 0.3, on one core and in four simulated storms.
 - [full-size](results/full-size.md): The full-size runs of 0.3.
 - [versions-side-by-side](results/versions-side-by-side.md): Storms and builds of old and new versions, alternately on one machine.

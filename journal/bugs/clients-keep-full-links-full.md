@@ -18,3 +18,5 @@ In a flash, a clone's notice whose first transmission is lost can expire unsent.
 
 **Tests.** `OutageLimiterTest`, `DeviceWithWorkingUdpStopsDiallingSilentReplicas` and `RetransmissionsOfResumeNoticesDoNotGrowWithTheResumes` (4,989 notices in 5 s before, at most 1,650 now). Each failed before the fix,
 except `DeviceThatReachesTheDirectoryIsNotLimited`.
+
+**Results.** [The flash now recovers](../results/flash-at-full-size.md#the-third-run). `shared-patch`, simulated with 10,000 clients and seeds 10311 to 10313, failed no call before or after. Its time to callable at p99 was 2.78, 3.43 and 3.49 s before, and 2.68, 2.78 and 3.19 s after.

@@ -16,3 +16,5 @@ A missed call is stored in the directory, and the metric does not subtract an ou
 
 **Not explained:** the call without an event. It failed in the outage, and its callee saw another missed call 14 s after the return. The harness lists and then, half of the time, clears the missed calls 2 s after an event.
 A report that arrives just before that is erased without an event. That is a guess: the history records neither command.
+
+[The next full-size run](../results/outage-at-full-size.md#what-was-traced) kept its history, and agrees with both explanations.

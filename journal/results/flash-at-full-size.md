@@ -9,7 +9,7 @@ Written before the runs. [The only earlier run](time-at-full-size.md#past-the-li
 
 A rehearsal on four client machines, with the same load on each, comes first. It checks the scripts, and shows how many cores a machine needs.
 
-## Answer
+## Answer of the first two runs
 
 **The network did not recover.** 37% were callable at 300 s. The supernodes did recover: 98% of the clients had one at 80 s, and the pool peaked at 1.2 times its size. But the directory lost its quorum, and the witnesses confirmed only about 170 sessions a second.
 
@@ -85,3 +85,20 @@ The eligible peers' processes took 60 to 80% of the core, and the shards with al
 
 Its questions, written before it: with [the limits on a silent directory's load](../bugs/clients-keep-full-links-full.md) and the witnesses' new rates, does the directory keep or regain its quorum, and when are 95% callable?
 It follows [the outage](outage-at-full-size.md) on the same machines.
+
+**The network recovered, in a valid run: 95% were callable at about 135 s, against a target of 120.** The seed and sizes were those of the second run, and the code was 983613d9. It took about 165 core-hours. [The report](consumer-flash-9301-third.json) has every figure.
+It is one run, with several changes together.
+
+| At | 40 s | 60 s | 80 s | 90 s | 100 s | 120 s | 130 s | 140 s | 150 s |
+|---|---|---|---|---|---|---|---|---|---|
+| Signed in, in thousands | 69 | 98 | 114 | 128 | 189 | 214 | 275 | 297 | 300 |
+| Failed calls of the next 10 s | 59% | 81% | 71% | 71% | 71% | 19% | 2% | 0.3% | 0 |
+
+36% of 5,624 calls failed, against 70%. None dropped, all 737 writes were read back, and the pool peaked at 1.1 times its size. The verdict is still a failure:
+
+- There were 2,144 violations of `sign_in_deadline`, and 635 late replies to `call`, which are all of `no_stale_ring`'s. Nearly all were on the 15 machines that lagged by over 0.5 s.
+- One replaced session ended after 7.9 s, not 5, while the directory was returning and the device changed its supernodes. Not traced further.
+- Presence lagged by up to 105 s.
+
+**What stands in the way.** The replicas' tunnels were full from 45 to 62 s. The limit then cut one replica's input from 70,000 to 20,000 datagrams a second. But the replicas needed until 92 s to apply the log that had piled up, and served nobody meanwhile.
+When they did, all waiting devices came at once, and the same followed from 102 to 118 s. The witnesses signed in only 500 to 1,400 a second. Not tried: spreading the requests at the directory's return, and finding what that log holds.
