@@ -12,7 +12,7 @@ The phone sends 400 Hz and the Cedarline user 900 Hz. A step passes once each en
 | The phone hangs up, and is called again | 984 s |
 | It is killed in that call, starts on another SIP port, and is called | 997 s |
 
-The last two steps first failed in short runs, and [were fixed](../bugs/nat-phone-uncallable-after-call.md). CI runs the same steps with 32 idle seconds and holds of 1 s.
+A second run, after the registrations were stored, passed in 1,006 s. The last two steps first failed in short runs, and [were fixed](../bugs/nat-phone-uncallable-after-call.md). CI runs the same steps with 32 idle seconds and holds of 1 s.
 
 baresip's recording modules stop at a re-INVITE, so it plays through ALSA into a pipe. In mono at 8 kHz the pipe's page held 256 ms, and the bursts starved its buffer; in stereo at 48 kHz a page is one frame.
 
