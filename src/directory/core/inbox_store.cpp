@@ -19,6 +19,8 @@ constexpr int list_changes_max = 200;
 constexpr std::chrono::seconds prompt_report_age_max = 120s;
 /// Between the replicas.
 constexpr std::chrono::seconds wall_clock_skew_max = 2s;
+/// Two timely reports of one dial differ by at most this, which must not move a listed entry.
+constexpr std::chrono::seconds dial_rounding_max = 2s;
 /// InboxPage::next_number with its tag.
 constexpr std::size_t next_number_size_max = 11;
 
@@ -61,9 +63,10 @@ DialDate date_dial(const proto::MissedCallReport& report, std::int64_t unix_time
 bool correct_entry(proto::StoredEntry& call, const proto::MissedCallReport& report,
                    std::int64_t dial_time) {
   const proto::InboxEntryKind kind = report.is_incoming() ? report.reason() : call.kind();
-  const bool is_changed = kind != call.kind() || dial_time < call.unix_time();
+  const bool is_earlier = dial_time + dial_rounding_max.count() < call.unix_time();
+  const bool is_changed = kind != call.kind() || is_earlier;
   call.set_kind(kind);
-  call.set_unix_time(std::min(call.unix_time(), dial_time));
+  call.set_unix_time(is_earlier ? dial_time : call.unix_time());
   return is_changed;
 }
 

@@ -32,7 +32,8 @@ Call::Call(CallContext& context, TimePoint now, CallId id, std::string remote_na
       remote_name(std::move(remote_name)),
       remote_session(remote_session),
       creation_time(now),
-      id_(id) {}
+      id_(id),
+      command_time_(now - context.peer.command_queue_delay) {}
 
 void Call::open_connection(TimePoint now, const Handshake& handshake) {
   const auto deliver_audio = [this](TimePoint time, const AudioFrame& frame) {
@@ -228,7 +229,7 @@ void Call::report_dial(TimePoint now, const crypto::PublicKey& dial_key,
     context.peer.broadcast.handle_missed_dial(
         now,
         {remote_session.user, is_incoming(), !reason, wire::Reader(dial_key).read<std::uint64_t>(),
-         reason.value_or(MissedCallReason{}), creation_time, state});
+         reason.value_or(MissedCallReason{}), command_time_, state});
   }
 }
 

@@ -118,6 +118,8 @@ class Call {
   void trace_audio_rate();
 
   CallId id_;
+  /// Precedes `creation_time` if the dial has waited, as for a sign-in.
+  TimePoint command_time_;
   Stage stage_ = Stage::setup;
   bool is_muted_ = false;
   /// As the application was last told.

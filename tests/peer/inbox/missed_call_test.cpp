@@ -1,3 +1,4 @@
+#include "directory/core/inbox_store.hpp"
 #include "inbox_fixture.hpp"
 #include "peer/call/call.hpp"
 #include "peer/inbox/stored_reports.pb.h"
@@ -190,6 +191,37 @@ TEST_F(MissedCallTest, RetransmittedReportKeepsTheDialTime) {
   EXPECT_NEAR(
       get_last_event(ann, EventKind::missed_call).missed_call.time.time_since_epoch().count(),
       dial_time, 1);
+}
+
+TEST_F(MissedCallTest, DialThatHasWaitedForASignInIsDatedByItsCommand) {
+  ann->kill_process();
+  bob->hashing_duration = 4s;
+  const std::int64_t dial_time = cluster.get_unix_time();
+  ASSERT_EQ(run_together(*bob, {make_sign_in("bob"), {call, "ann"}}),
+            (Outcomes{ok, ErrorCode::unreachable}));
+  start_peer(ann);
+  EXPECT_NEAR(
+      get_last_event(ann, EventKind::missed_call).missed_call.time.time_since_epoch().count(),
+      dial_time, 1);
+}
+
+TEST_F(MissedCallTest, RoundingOfASecondReportDoesNotMoveTheEntry) {
+  const auto report_dial = [this](std::uint32_t age_seconds) {
+    directory::proto::MissedCallReports reports;
+    directory::proto::MissedCallReport& report = *reports.add_reports();
+    report.set_other_user(to_underlying(crypto::derive_user_id("ann")));
+    report.set_age_seconds(age_seconds);
+    auto& store = cluster.replicas.back().store;
+    const directory::AccountStore accounts(store);
+    directory::SessionTable sessions(store);
+    directory::InboxStore inboxes(store, accounts, sessions);
+    inboxes.apply_reports(crypto::derive_user_id("bob"), reports, 1000, std::nullopt,
+                          directory::LogRules::latest);
+    return inboxes.load_inbox(crypto::derive_user_id("ann")).missed_calls(0).unix_time();
+  };
+  EXPECT_EQ(report_dial(0), 1000);
+  EXPECT_EQ(report_dial(2), 1000);
+  EXPECT_EQ(report_dial(3), 997);
 }
 
 TEST_F(MissedCallTest, SlowDialThatRingsLeavesNoStoredReport) {
