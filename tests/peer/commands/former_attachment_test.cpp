@@ -53,8 +53,11 @@ struct FormerAttachmentTest : testing::TestWithParam<Duration>, CommandWorld {
   bool has_started_ann = false;
 };
 
-// A device publishes its location only after `signed_in`.
+// A device publishes its location only after `signed_in`, and until then rings only for contacts.
 TEST_P(FormerAttachmentTest, DeviceRingsBeforeItHasPublishedItsLocation) {
+  ASSERT_EQ(get_outcome(bob->run_command({CommandKind::add_contact, "ann"})), ok);
+  ASSERT_EQ(get_outcome(ann->run_command({CommandKind::add_contact, "bob"})), ok);
+  network.run_for(30s);
   stop_ann_and_replicas();
   ASSERT_TRUE(dial_and_wait_for_ring());
   EXPECT_EQ(ann->count_events(EventKind::signed_in), 0);
