@@ -72,3 +72,11 @@ So the last session can still be revoked, and no epoch repeats. The account then
 `NextHistoryStartsAboveOneMoreLogin` was the expected failure, and `LastLoginIsRevokedWithinTheRangeAndNoneFollows` runs a client and the operator at the limit.
 
 List versions have the same offset, and are not bounded: those of a user with 2^22 list changes in one history can repeat in the next. Refusing a change would also refuse a block.
+
+## What the proof for a lost ledger covers
+
+Clients may hold higher epochs, and a later signed history, than a `restore` without the ledger knows of. But all of them may be offline, and the first login must get its epoch without them. Two such restores of one backup then have the same inputs,
+so no design without a clock can give the second the higher epochs. The same holds for a machine that is rolled back to between `request-history` and `restore`.
+
+That proves only that the order is lost. A random history id in each epoch would keep the two from being equal, at the price of epochs that are no longer integers. It was not attempted.
+`test_epochs_rise_although_the_ledger_is_lost_with_every_disk` is expected to fail.

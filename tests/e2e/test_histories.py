@@ -12,6 +12,7 @@ import pytest
 from cluster import Cluster, Replica, kill_replicas, start_replicas, wait_until_serving
 from driver import (CEDARLINE, Argument, make_epoch, make_password, run_cedarline, run_successfully,
                     wait_until)
+from known_issues import mark_known_issue
 from test_resize import grow_by_restore
 
 FUTURE_FLOOR_OPTION = ["--epoch-floor", "2000000000"]
@@ -188,6 +189,23 @@ def test_epochs_rise_with_each_restore_onto_a_new_machine_whatever_its_clock(
         start_replicas([replica])
         epochs.append(get_new_epoch(cluster))
     assert epochs == sorted(set(epochs))
+
+
+@mark_known_issue("K8")
+@pytest.mark.parametrize("cluster", [1], indirect=True)
+def test_epochs_rise_although_the_ledger_is_lost_with_every_disk(cluster: Cluster) -> None:
+    replica, = cluster.replicas
+    command = make_restore_command(replica, create_backup(cluster))
+    epochs = []
+    for _ in range(2):
+        replica.wipe_disk()
+        shutil.rmtree(replica.directory / "run")
+        (cluster.directory / "history-ledger.toml").unlink(missing_ok=True)
+        run_successfully(*command)
+        start_replicas([replica])
+        epochs.append(get_new_epoch(cluster))
+    if epochs[1] <= epochs[0]:
+        pytest.fail(f"the epochs of two restores are {epochs}")
 
 
 @pytest.mark.parametrize("cluster", [1], indirect=True)
