@@ -496,8 +496,10 @@ void RosterService::maintain_rosters(TimePoint now) {
       propose_command(now, *std::move(command));
     }
     proto::RosterCommand command;
-    if (state_.get_replica_rank(position) == 0 &&
-        !(*command.mutable_store_choices() = monitor.collect_choices(now)).choices().empty()) {
+    if (state_.get_replica_rank(position) == 0) {
+      *command.mutable_store_choices() = monitor.collect_choices(now);
+    }
+    if (!command.store_choices().choices().empty()) {
       propose_command(now, std::move(command));
     }
   }

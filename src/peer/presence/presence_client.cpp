@@ -155,7 +155,8 @@ void PresenceClient::handle_presence_changed(TimePoint now) {
 }
 
 bool PresenceClient::try_admit_caller(TimePoint now, UserId caller) {
-  if (!is_invisible()) {
+  // Until its confirmation, a restored session may have lost an `invisible` in a rollback.
+  if (!is_invisible() && has_confirmed_session()) {
     return true;
   }
   if (!book_.has_block_list() || book_.is_blocked(caller) ||
@@ -165,7 +166,7 @@ bool PresenceClient::try_admit_caller(TimePoint now, UserId caller) {
   // Only a mutual contact's key is given out. If the caller is invisible too, no record shows that
   // it has added this user, so the lists are read before the next copy of its invite.
   const auto contact = book_.get_table()->find_contact(caller);
-  if (contact && !contact->access.presence_key) {
+  if (is_invisible() && contact && !contact->access.presence_key) {
     synchronizer_.request_list_read(now);
   }
   return contact && contact->access.presence_key;
