@@ -114,6 +114,16 @@ TEST_F(WitnessedRestartTest, OriginalOfAResumedCopyIsNotSuperseded) {
   EXPECT_EQ(ann->count_events(EventKind::superseded), 0);
 }
 
+// journal/decisions/witness-limits.md
+TEST_F(WitnessedRestartTest, ExpectedFailureWitnessesThatJoinedLaterReportATakeover) {
+  add_user("ann").kill_process();
+  replace_witnesses();
+  kill_replicas();
+  ann->start_process();
+  network.run_for(presence_lag_max);
+  EXPECT_EQ(ann->count_events(EventKind::superseded), 1);
+}
+
 TEST_F(WitnessedRestartTest, SnapshotFromBeforeTheDevicesOwnLoginIsNotSuperseded) {
   const auto snapshot = ann->records;
   ann->start_process();
@@ -447,6 +457,20 @@ TEST_F(RolledBackChoiceTest, ChoiceHoldsIfTheDirectoryFailsRightAfterIt) {
   network.run_for(200ms);
   kill_replicas();
   stop_ann();
+  expect_hidden_after_rollback();
+}
+
+// journal/decisions/rolled-back-privacy.md
+TEST_F(RolledBackChoiceTest, ExpectedFailureChoiceHoldsIfTheDeviceResumesBeforeTheWitnessesReport) {
+  snapshot = ann->records;
+  kill_replicas();
+  choose_presence(Presence::invisible);
+  stop_ann();
+  network.filter = [end_time = network.now + 15s, this](const Packet& packet) {
+    return network.now >= end_time || !directory::parse_witness_report(packet.datagram);
+  };
+  cluster.restart_replicas();
+  network.run_for(5s);
   expect_hidden_after_rollback();
 }
 
