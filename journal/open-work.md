@@ -32,7 +32,7 @@ Most figures are from a busy machine, or from simulations of 3,000 to 6,000 clie
 - A pool that dies while its candidates are paused is replaced up to 30 s later. A client that can receive but not send notices that after 4 s, not 1.5. In a wave of logins, notices arrive up to 1 s later.
 - The four recovery scenarios keep their bounds on failed calls, but [recover more slowly](results/overload-side-by-side.md#simulated-recovery): callable up to 0.7 s later at p95, and `flash-storm`'s presence lags by up to 71 s. Their short forms can exceed 0.5%.
 - Not seen to fail without their fix: `SendBudgetTest`, `ReplacementBudgetTest`, `AppendLimitTest`, the deferral tests, and some tests of `LoginWave`, requests and alerts. The packed UDP batches and the hello loop have no test.
-- The flash has an expected failure only for its TCP connections. Open without a test: its witnesses' limit.
+- The flash has an expected failure only for its TCP connections.
 - Untraced: a first ring after 72 s in `real-morning`; a missed call without an event; an uplink estimator that does not yield behind a 100 ms buffer at 90% cross traffic.
 
 ## State of 0.4
@@ -59,7 +59,7 @@ one still found eight bugs, of which these three were fixed last: [a missed noti
 | Lists after a crash | A resume does not wait for lists that a crash left outdated |
 | Missed calls | Lost with the caller's state directory, or if both ends are killed |
 | [Lost witnesses](decisions/short-leases.md) | 11 to 16 block password sign-ins for about 8 minutes. 17 or more, or a `restore` that cannot prove the last roster, still block them for 3 h 35 min |
-| [A restore beside a depleted roster](bugs/restore-waits-for-blocked-predecessor.md) | It waits 8 minutes, while `status` says 214. The tester's script allows 60 s, and still fails |
+| [A restore beside a depleted roster](bugs/restore-waits-for-blocked-predecessor.md) | It waits 8 minutes. The tester's script allows 60 s, and still fails |
 | A second upgrade after a downgrade to 0.2 | Devices resume, but password sign-ins wait. After an earlier `restore` under 0.3 the replicas stay fenced, and the manual's remedy was not run |
 | [A stray RTP stream](bugs/stray-packet-takes-call-after-reinvite.md) | It can take a call for 1.5 s after a re-INVITE with a new address, or from a phone that then sends nothing for 0.5 s |
 | Mixed versions | [Clients of 0.3 stop ringing](bugs/previous-release-stops-ringing-after-short-lease.md) after 7 minutes of an outage, and are not rung by invisible strangers. A directory of 0.3 confirms no sign-out, and a client is locked out after 32. The changelog has the order; no test |
@@ -92,7 +92,7 @@ Seen once, or only read:
 
 - Six replicas up to 980 ms apart were still down 165 s after repeated restarts.
 - In simulations by an outside generator, 3 of 10 seeds broke a promise: a late reply and a late end of a session, both on supernodes with at most 1% of a core, and a stranger's ring at an invisible user. That was probably [a ring during the setup](bugs/invisible-during-setup-rings-for-stranger.md), since fixed; the seed was not rerun.
-- A failed write of the roster record is not repeated. After `--witness-leases none`, a second `restore` may skip a wait. Shards never merge.
+- After `--witness-leases none`, a second `restore` may skip a wait. Shards never merge.
 - Peers that return to 0.3 exit, which can block takeovers.
 -
 - By reading, a key renewal ignores sessions with an expired certificate, and witnesses do not protect their `invisible`.
