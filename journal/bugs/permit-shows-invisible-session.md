@@ -26,6 +26,6 @@ Only the last was built. It adds refusals and no grant, so the models are unchan
 
 ## Open
 
-By reading, a witness refuses a caller below its floor, and asks for no proof. So a modified client can search that floor, and learn when it rises: at a password sign-in or a sign-out, but not at a restart.
-A witness holds no lists, so it would have to check the proof of every invisible caller, contacts included. That was not built, and has no test.
+A witness refuses a caller below its floor, and asks for no proof. So a modified client can search that floor, and learn when it rises: at a password sign-in or a sign-out, but not at a restart.
+A witness holds no lists, so it would have to check the proof of every invisible caller, contacts included. That was [not built](../decisions/witness-limits.md#a-ring-question-shows-a-floor).
 The members of the user's index group also know of the session, and any account may become one.

@@ -35,4 +35,9 @@ Unless stated, half of the uplinks have 0.4 to 1.5 Mbit/s, and the others 2 to 2
 
 **Cost.** If over 18 members restart and over 10 never return, password sign-ins wait up to two minutes longer. At 1,000 confirmations a second a witness writes its table every 2 s, by calculation. One with under 1 Mbit/s signs fewer than 400 rings a second.
 
-**Tests.** `FirstMembersBackFromAMassRestartGetLeasesForTwoMinutes` and `WitnessRateTest`. The full-size run was not repeated for this entry. A roster whose members all restart after the directory has failed still signs nothing.
+**Tests.** `FirstMembersBackFromAMassRestartGetLeasesForTwoMinutes` and `WitnessRateTest`. A roster whose members all restart after the directory has failed still signs nothing.
+
+## At full size
+
+In the next flash restart of 300,000 clients, `status` showed four rosters, and full coverage again at 55 s. While the directory was away, 500 to 1,000 devices a second signed in, against about 2,600 in the model. That gap is not traced.
+The model leaves out the supernodes' budget, 10% of the uplink at 16 kB a request, and the machines' shortage of CPU time.
