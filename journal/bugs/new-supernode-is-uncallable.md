@@ -15,9 +15,9 @@ callable 10.8 s after its promotion before, and within 0.1 s after.
 **Cost.** Such a peer takes one of its own slots, and sends a hint update. When four supernodes died beside 60 candidates, the means of
 80 seeds after 4 s were 13.8 promotions and 3 requests for supernodes before, and 12.9 and 15 after.
 
-## An operator-run peer that is the only supernode (open)
+## An operator-run peer that is the only supernode
 
-It still waits for its first back-off of 3 to 6 s. On real processes it attached 4.8 to 5.4 s after it began to serve, and 1.6 to 2.8 s after a restart
+It still waited for its first back-off of 3 to 6 s. On real processes it attached 4.8 to 5.4 s after it began to serve, and 1.6 to 2.8 s after a restart
 (three runs each). Other clients are not affected.
 
 | Attempt: it attaches to itself if | Result |
@@ -27,4 +27,7 @@ It still waits for its first back-off of 3 to 6 s. On real processes it attached
 
 The first would also attach more supernodes to themselves, which [hides a block of UDP](self-attachment-hides-udp-block.md).
 
-**Test.** `SoleOperatorRunPeerTest.ExpectedFailureAttachesToItselfWithin1Second`.
+**Fix.** It attaches to itself if it still knows no other supernode, and has no attachment, 0.7 s after it began to serve. Supernodes that start together have heard of each other by then.
+This was not run on real processes.
+
+**Test.** `SoleOperatorRunPeerTest.AttachesToItselfWithin1Second` was the expected failure.

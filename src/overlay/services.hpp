@@ -55,6 +55,8 @@ struct PoolSample {
   std::uint64_t roster_digest = 0;
   /// Of all the counted supernodes. Only in reply to report_role, from a replica that knows it.
   std::optional<std::uint64_t> primary_client_count;
+  /// A limit of the back-off that the directory can bear. Only while it lists no supernode.
+  std::optional<Duration> fetch_delay_max;
   /// For the first of RoleReport::session_queries that a login has replaced, or empty.
   std::string signed_notice;
 };

@@ -16,6 +16,8 @@ namespace {
 constexpr std::uint32_t unproven_reports_max = 5;
 /// The resolution of client timeouts, and the pace of a candidate during a shortage.
 constexpr Duration tick_interval = 1s;
+/// Supernodes that start together have heard of each other by then.
+constexpr Duration self_attachment_delay = 700ms;
 constexpr Duration idle_tick_interval = 5s;
 constexpr Duration handover_tick_interval = 100ms;
 constexpr Duration supernode_gossip_interval = 2s;
@@ -279,13 +281,20 @@ void Supernode::handle_timeout(TimePoint now) {
   if (service_) {
     service_->handle_timeout(now);
   }
+  if (now >= self_attachment_time_) {
+    self_attachment_time_ = no_deadline;
+    if (service_ && get_pool_size(now) <= 1) {
+      attachments_.report_own_service(now, gossip_.get_own_address());
+    }
+  }
   if (now >= tick_time_) {
     handle_tick(now);
   }
 }
 
 TimePoint Supernode::poll_timeout() const {
-  return std::min({tick_time_, service_ ? service_->poll_timeout() : no_deadline,
+  return std::min({tick_time_, self_attachment_time_,
+                   service_ ? service_->poll_timeout() : no_deadline,
                    estimator_ ? estimator_->poll_timeout() : no_deadline});
 }
 
@@ -773,6 +782,8 @@ void Supernode::start_serving(TimePoint now) {
   // An operator-run peer serves before its first attach requests can have been answered.
   if (!is_operator_run()) {
     attachments_.report_own_service(now, gossip_.get_own_address());
+  } else if (get_pool_size(now) <= 1) {
+    self_attachment_time_ = now + self_attachment_delay;
   }
   start_replacement(now);
   // Until the pool knows of the new capacity, other candidates promote themselves for the same

@@ -157,6 +157,8 @@ class Supernode final : public overlay::Component, private link::Handler {
   TimePoint start_time_;
   TimePoint previous_tick_time_;
   TimePoint tick_time_ = no_deadline;
+  /// When an operator-run peer that knows no other supernode attaches to itself.
+  TimePoint self_attachment_time_ = no_deadline;
   TimePoint gossip_time_ = TimePoint::min();
   /// When a supernode last answered, or the search for one began.
   TimePoint observation_time_;

@@ -33,6 +33,7 @@ struct PoolRegistry {
       }
     }
     sample.supernode_count = sample.supernodes.size();
+    sample.fetch_delay_max = sample.supernodes.empty() ? fetch_delay_max : std::nullopt;
     for (std::vector<Address>* addresses : {&sample.supernodes, &sample.partners}) {
       std::shuffle(addresses->begin(), addresses->end(), random);
       addresses->resize(std::min<std::size_t>(addresses->size(), 8));
@@ -86,6 +87,8 @@ struct PoolRegistry {
   std::function<bool(const Address&)> accepts_tcp = [](const Address&) { return true; };
   /// Eligible peers then run the estimator. Nothing else passes their scheduler.
   bool measures_uplinks = false;
+  /// Absent, as from a directory of version 0.3. A large network's has the same effect.
+  std::optional<Duration> fetch_delay_max;
   int sign_in_count = 0;
   int fetch_count = 0;
   int partner_fetch_count = 0;

@@ -756,6 +756,13 @@ proto::Response SessionService::sample_pool(AddressSample supernodes) const {
   add_addresses(*response.mutable_pool()->mutable_supernodes(), supernodes);
   response.mutable_pool()->set_supernode_count(pool.get_supernode_count());
   response.mutable_pool()->set_candidate_count(pool.get_candidate_count());
+  if (supernodes.empty()) {
+    // With the clients' jitter, all sessions together then send about 130 requests a second.
+    constexpr std::size_t delay_ms_per_session = 10;
+    response.mutable_pool()->set_fetch_delay_max_ms(
+        static_cast<std::uint32_t>(std::min<std::size_t>(
+            delay_ms_per_session * context_.state.get_sessions().size(), UINT32_MAX)));
+  }
   response.mutable_pool()->set_network_serial(context_.authority.get_keys().network_serial);
   return response;
 }

@@ -96,6 +96,7 @@ Duration DirectoryFallback::draw_fetch_delay(TimePoint now) const {
     backoff.maximum = std::clamp<Duration>(pool_size * fetch_delay_per_supernode, first_fetch_delay,
                                            fetch_backoff.maximum);
   }
+  backoff.maximum = std::clamp(stated_delay_max_, first_fetch_delay, backoff.maximum);
   return backoff.draw_delay(context_.random, fetch_count_, 0.5);
 }
 
@@ -147,6 +148,7 @@ void DirectoryFallback::update_requests(TimePoint now) {
     fetch_time_ = pool_silence_start_time_ = no_deadline;
     fetch_count_ = 0;
     supernode_count_ = 0;
+    stated_delay_max_ = Duration::max();
     replacement_deadline_ = now + pool_replacement_timeout;
   } else if (fetch_time_ == no_deadline && !is_request_open_) {
     fetch_time_ = now + draw_fetch_delay(now);
@@ -200,6 +202,8 @@ void DirectoryFallback::send_request(TimePoint now) {
           return;
         }
         is_request_open_ = false;
+        stated_delay_max_ =
+            sample && sample->fetch_delay_max ? *sample->fetch_delay_max : Duration::max();
         if (!sample) {
           needs_validation_ |= is_validation;
           earliest_request_time_ =

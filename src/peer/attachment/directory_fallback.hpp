@@ -73,6 +73,8 @@ class DirectoryFallback {
   /// Since then the client has been detached, and the directory has kept listing supernodes of the
   /// location hint, none of which has answered.
   TimePoint pool_silence_start_time_ = no_deadline;
+  /// From the last reply, if that named no supernode.
+  Duration stated_delay_max_ = Duration::max();
   /// The largest that the directory has reported since the client last had a healthy attachment.
   std::uint32_t supernode_count_ = 0;
   /// The largest that an attachment of any session has reported. The last report would not bound

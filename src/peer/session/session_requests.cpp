@@ -57,6 +57,9 @@ overlay::PoolSample convert_pool(TimePoint /*now*/, const proto::Response& respo
   }
   sample.signed_notice = pool.signed_notice();
   sample.is_evicted = pool.is_evicted();
+  if (pool.fetch_delay_max_ms() != 0) {
+    sample.fetch_delay_max = pool.fetch_delay_max_ms() * 1ms;
+  }
   sample.roster_digest = pool.roster_digest();
   if (pool.has_primary_client_count()) {
     sample.primary_client_count = pool.primary_client_count();

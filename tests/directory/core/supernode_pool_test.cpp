@@ -163,6 +163,13 @@ TEST_F(SupernodePoolTest, ReportReturnsObservedAddressAndCandidatesBeforeClients
   EXPECT_THAT(sample.supernodes, ElementsAre(devices[3].host.address, devices[2].host.address));
 }
 
+TEST_F(SupernodePoolTest, EmptyPoolStatesABackOffForTheNumberOfSessions) {
+  add_users(5);
+  EXPECT_EQ(report_role(devices[0], Role::client).value().fetch_delay_max, 50ms);
+  ASSERT_TRUE(report_role(devices[1], Role::supernode));
+  EXPECT_EQ(report_role(devices[2], Role::client).value().fetch_delay_max, std::nullopt);
+}
+
 TEST_F(SupernodePoolTest, FetchReturnsPartnersOnlyOnRequestAndKeepsThemOutOfTheHint) {
   add_users(2);
   ASSERT_TRUE(report_role(devices[0], Role::client));

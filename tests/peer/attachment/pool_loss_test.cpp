@@ -86,8 +86,8 @@ TEST_F(PoolLossTest, ClientsThatSignInAgainAfterTheLossFindANewSupernodeWithin5S
   EXPECT_EQ(get_clients_of(replacement).size(), clients.size());
 }
 
-TEST_F(PoolLossTest,
-       ExpectedFailureClientsThatStartWithoutAPoolFindItsFirstSupernodeWithin5Seconds) {
+TEST_F(PoolLossTest, ClientsThatStartWithoutAPoolFindItsFirstSupernodeWithin5Seconds) {
+  fetch_delay_max = 200ms;  // For 20 sessions.
   const Machines clients = add_clients(20);
   network.run_for(20s);
   const Machine& supernode = *add_machines(1, overlay::SupernodeMode::always).front();
@@ -153,7 +153,7 @@ TEST_F(SoleOperatorRunPeerTest, AttachesToItselfWithin7Seconds) {
   EXPECT_TRUE(wait_until_attached(7s));
 }
 
-TEST_F(SoleOperatorRunPeerTest, ExpectedFailureAttachesToItselfWithin1Second) {
+TEST_F(SoleOperatorRunPeerTest, AttachesToItselfWithin1Second) {
   ASSERT_TRUE(network.run_until([&] { return machine.get_role() == Role::supernode; }, 1min));
   EXPECT_TRUE(wait_until_attached(1s));
 }
