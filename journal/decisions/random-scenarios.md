@@ -201,5 +201,5 @@ at most 404 kbit/s of control traffic, a mean of 104, and a maximum lag of 24 s.
 - Seed 4032 keeps `presence_lag` by 9 s, which is within the variation between builds. Near 1 Mbit/s the
   loss of most of a pool can still break it.
 - After the loss of most of a pool with uplinks near 1 Mbit/s, orphans need up to 15-25 s, and a few relayed
-  calls are silent for over 10 s.
+  calls are silent for over 10 s. A later version [did not repeat that](../results/random-storms.md#thin-pools).
 - Standby packets, redundant audio among them, share the call setup class with signals, and still fill it.

@@ -102,3 +102,32 @@ None was seen in failed calls, at 4,000 clients. Each p99 is about the second wo
 
 At this size each `real-morning` run misses an expectation, before and after. Its time to callable, of at most
 3 s, was 3.46, 3.26 and 2.98 s, and is 2.99, 3.06 and 3.22 s.
+
+## New addresses, long lists and outages
+
+A `restart` can now give a host a new IP address. The storms also gained at least 3,000 clients, lists of up to 5,000 contacts, up to 6 account changes a user-hour, and in half of the
+draws a loss of the directory's quorum for up to 45 s. So the seeds above no longer draw the same storms. The checker is unchanged. The search also fails a storm for a promise that the checker does not judge in it.
+
+```sh
+cedarline simulate scenarios/random-faults.toml --random-faults 50 --random-settings --storms-only \
+  --presence-sample 1 --seed 20000 --out out
+```
+
+| Seeds | Commit | Storms | Broken promises | Failed calls | Dropped calls | Longest presence lag |
+|---|---|---|---|---|---|---|
+| 1000-1070 | ddccd125 | 71 | **1** | 517 of 34,953 | 0 | **72 s** |
+| 1046-1089 | 548cf877, before its last rebase | 44 | **2** | 647 of 19,742 | 0 | **67 s** |
+| 20000-20049, fresh | 987ee74d | 50 | 0 | 214 of 22,876 | 0 | 39 s |
+
+Of the last 50, 25 lose the quorum, 21 have cross traffic, 27 allow 5,000 contacts, and 15 have over one account change a user-hour. Most victims change their address in 24, and lose their state in 14.
+The worst, seed 20045, failed 44 of 296 calls. With one failing seed in about 45 before, a clean batch of 50 does not show that none is left.
+
+- **Seed 1046, in both batches: `presence_lag`.** Every victim loses its state, and nearly all change their address, so password sign-ins wait about 19 s for the witnesses. The whole directory then stops for 44 s, and the sign-ins
+  wait 16 s more after its return. A device that had changed its password gave up its old session within 0.1 s of the directory's stop, and had no new one for 65 s. 160 of 352 calls failed, most with an end that had not signed in.
+- **Seed 1050, in the second batch: `storm_recovery`,** which the checker does not judge there, because the quorum is lost. The victims lose their state, and restart three times. Over 5% were stopped again while their password sign-in
+  waited, the longest for 29.8 s, and such a client counts as late if none waited longer. Every client signed in after its last restart. The one that was traced was refused for 16 s after the directory's return, as the witnesses' permits require.
+
+## Thin pools
+
+`scenarios/cases/thin-pool-calls.toml` loses 70% of a pool with uplinks near 1 Mbit/s. At 987ee74d, with `--media-sample 1`, seeds 1 to 6 kept every promise, and dropped none of 857 calls. Orphans took 3.2 to 4.1 s at p99.
+No change was aimed at it, and the scenario is new, so it may be milder than the storms that were once silent for 10 s.
