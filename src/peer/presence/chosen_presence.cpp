@@ -118,6 +118,17 @@ void ChosenPresence::start_session(UserId user, Epoch epoch, bool was_invisible)
   presence_ = find_choice(record_, user);
 }
 
+std::optional<directory::InvisibilityVersion> ChosenPresence::load_invisibility(
+    overlay::StateStore& store, UserId user) {
+  const Choices choices =
+      parse_choices(store.load_record(overlay::StateKey::presence).value_or(Bytes{}));
+  const auto entry = std::ranges::find(choices.entries, user, &Entry::user);
+  if (entry == choices.entries.end() || entry->presence != Presence::invisible) {
+    return std::nullopt;
+  }
+  return directory::make_invisibility_version(entry->epoch, entry->invisibility_count);
+}
+
 std::optional<Epoch> ChosenPresence::find_choice_epoch() const {
   const Choices choices = parse_choices(record_);
   const auto entry = std::ranges::find(choices.entries, user_, &Entry::user);

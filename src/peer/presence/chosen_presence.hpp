@@ -26,6 +26,9 @@ class ChosenPresence {
 
   /// `was_invisible` is what the contact cache says of `user`. It counts if the record is missing.
   void start_session(UserId user, Epoch epoch, bool was_invisible);
+  /// Returns the version of the stored choice of `user`, if that is `invisible`.
+  static std::optional<directory::InvisibilityVersion> load_invisibility(overlay::StateStore& store,
+                                                                         UserId user);
   /// Returns the epoch in which the session's user made the device's choice, if it holds one.
   std::optional<Epoch> find_choice_epoch() const;
   /// For the choice of a login. It takes effect at once, because the session has published nothing.

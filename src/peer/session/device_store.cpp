@@ -125,6 +125,19 @@ std::string DeviceStore::take_provisional_user() {
   return enrollment_ ? std::exchange(enrollment_, nullptr)->user_name : std::string();
 }
 
+UnstoredChoice DeviceStore::load_stored_choice() const {
+  const auto version =
+      load_invisibility_ != nullptr && record_.epoch != Epoch{}
+          ? load_invisibility_(context_.state_store, crypto::derive_user_id(record_.user_name))
+          : std::nullopt;
+  if (!version) {
+    return {};
+  }
+  const auto counter = std::min<std::uint64_t>(record_.resume_counter, process_counter_max - 1);
+  return {make_epoch(get_login_epoch(record_.epoch), static_cast<std::uint32_t>(counter)), *version,
+          /*sequence=*/1, to_underlying(Presence::invisible)};
+}
+
 PendingRevocation DeviceStore::create_revocation() const {
   return {.user = crypto::derive_user_id(record_.user_name),
           .device_id = record_.device.id,
@@ -132,7 +145,8 @@ PendingRevocation DeviceStore::create_revocation() const {
           .token_nonce = record_.token_nonce,
           .next_token_nonce = record_.next_token_nonce,
           .secret_proof = directory::derive_revocation_proof(context_.suite, record_.device.secret),
-          .key_seed = record_.token_nonce == 0 ? record_.key_seed : crypto::Key{}};
+          .key_seed = record_.token_nonce == 0 ? record_.key_seed : crypto::Key{},
+          .choice = load_stored_choice()};
 }
 
 // A login of the same user has replaced the previous one at the directory.
@@ -249,7 +263,10 @@ void DeviceStore::erase_record(TimePoint now, TimePoint deadline, const CommitCa
 void DeviceStore::revoke_record(TimePoint now, const UnstoredChoice& choice, TimePoint deadline,
                                 const CommitCallback& callback) {
   if (!record_.user_name.empty()) {
-    revocations_.emplace_back(create_revocation()).choice = choice;
+    revocations_.push_back(create_revocation());
+    if (choice.epoch != Epoch{}) {
+      revocations_.back().choice = choice;
+    }
   }
   erase_record(now, deadline, callback);
 }

@@ -76,6 +76,9 @@ struct DeviceRecord {
 class DeviceStore {
  public:
   using CommitCallback = overlay::StateStore::CommitCallback;
+  /// As ChosenPresence::load_invisibility.
+  using InvisibilityLoader =
+      std::optional<directory::InvisibilityVersion> (*)(overlay::StateStore& store, UserId user);
 
   /// Loads them. Throws InputError if the stored record has an unknown format, or is of another
   /// network.
@@ -99,6 +102,10 @@ class DeviceStore {
   /// record is erased all the same, and `callback` gets the error.
   void revoke_record(TimePoint now, const UnstoredChoice& choice, TimePoint deadline,
                      const CommitCallback& callback);
+  /// From then on, a revocation for which no session states a choice has load_stored_choice's.
+  void set_invisibility_loader(InvisibilityLoader loader) { load_invisibility_ = loader; }
+  /// Returns the user's stored `invisible`, of which the directory may not have heard, or nothing.
+  UnstoredChoice load_stored_choice() const;
   /// The oldest is first.
   const std::vector<PendingRevocation>& get_revocations() const { return revocations_; }
   /// Sets that of the latest revocation, which must exist.
@@ -148,6 +155,7 @@ class DeviceStore {
                            bool may_free_space = true);
 
   overlay::Context& context_;
+  InvisibilityLoader load_invisibility_ = nullptr;
   DeviceRecord record_;
   /// What the disk holds in place of `record_`.
   std::unique_ptr<DeviceRecord> enrollment_;

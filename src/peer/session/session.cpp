@@ -151,6 +151,12 @@ UnstoredChoice Session::announce_sign_out(TimePoint now) {
     return {};
   }
   context_.broadcast.handle_change(now, Change::session_ending);
+  // Only its confirmation would have passed on the choice of an earlier process.
+  if (const UnstoredChoice stored = device_store_.load_stored_choice();
+      !is_session_reported() && stored.presence != 0) {
+    active_->unstored_presence = Presence::invisible;
+    active_->invisibility_version = stored.invisibility_version;
+  }
   directory::proto::SessionRequest request;
   request.mutable_sign_out();
   send_request(now, std::move(request), now + command_timeout,

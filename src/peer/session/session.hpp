@@ -32,6 +32,10 @@ class Session final : public overlay::Component,
     sign_in_.require_lists(std::move(has_lists), std::move(handle_first_page));
   }
 
+  void set_invisibility_loader(DeviceStore::InvisibilityLoader loader) {
+    device_store_.set_invisibility_loader(loader);
+  }
+
   /// `attachments` outlives every input. Its search then replaces the probes of supernodes, and
   /// handle_link_datagram must follow each datagram of wire::Family::link.
   void use_attachments(const overlay::AttachmentService& attachments) {

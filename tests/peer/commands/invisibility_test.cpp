@@ -116,6 +116,29 @@ TEST_F(RepeatedChoiceTest, ChoiceWithoutARouteIsStoredAfterARestart) {
   EXPECT_EQ(sign_in_on_laptop(), Presence::invisible);
 }
 
+/// The parameters are the command that ends the login, and its delay after the start.
+struct RevokedChoiceTest : PoolFixture,
+                           testing::WithParamInterface<std::tuple<CommandKind, Duration>> {};
+
+TEST_P(RevokedChoiceTest, RevocationAfterARestartCarriesAnUnstoredInvisibility) {
+  const auto [kind, delay] = GetParam();
+  start_network(4);
+  ann->has_route = false;
+  run_successfully(*ann, make_choice(Presence::invisible));
+  ann->write_duration = 20ms;
+  restart_peer(*ann);
+  network.run_for(delay);
+  ann->submit_command(kind == sign_in ? make_sign_in("carl") : Command{kind});
+  network.run_for(300ms);
+  ann->restore_route();
+  network.run_for(1min);
+  EXPECT_EQ(add_user("ann").get_status().presence, Presence::invisible);
+}
+
+INSTANTIATE_TEST_SUITE_P(Endings, RevokedChoiceTest,
+                         testing::Combine(testing::Values(sign_out, sign_in),
+                                          testing::Values(Duration{}, Duration{2s})));
+
 TEST_F(InvisibilityTest, StrangersCallInSetupDoesNotRing) {
   start_network(4);
   delay_permits_of_ann();
