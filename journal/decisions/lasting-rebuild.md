@@ -22,7 +22,7 @@
 
 ## The pipeline
 
-Four files are fetched at once, after the link has carried a chunk of 512 KiB within 0.2 s of its round trip. A slower link keeps one stream, because the status polls share the connection.
+Four files are fetched at once, after the link has carried a chunk of 512 KiB within 0.2 s of its round trip. A slower link keeps one stream, because the status polls share it. [A distant link](../bugs/distant-rebuild-uses-fraction-of-link.md) now gets more time.
 
 A store of 940 MiB over loopback, without a rate limit. All three replicas shared two or three cores with compilers, at a load of 75 to 165 on 32 cores, so only the order of each pair means much.
 

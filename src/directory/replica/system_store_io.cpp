@@ -115,7 +115,7 @@ DownloadResult SystemStoreIo::download_checkpoint(ControlClient& client,
                                                   bool archives_store,
                                                   const std::stop_token& stop_token) {
   const DataDirectory& data_directory = state_.data_directory;
-  const DownloadOptions options{
+  DownloadOptions options{
       .bytes_per_second = service_.config.load().get_transfer_bytes_per_second(),
       .stop_token = stop_token};
   state_.store_status.modify(
@@ -129,8 +129,8 @@ DownloadResult SystemStoreIo::download_checkpoint(ControlClient& client,
   const auto is_outdated = [&] {
     return recovery::is_trimmed_past(state_.get_view(), manifest.revision());
   };
-  const bool is_complete =
-      files_.fetch_files(manifest, client.make_chunk_reader(), options, is_outdated);
+  const ChunkReader read_chunk = client.make_chunk_reader(options);
+  const bool is_complete = files_.fetch_files(manifest, read_chunk, options, is_outdated);
   client.release_export(manifest);
   if (!is_complete || is_outdated()) {
     return DownloadResult::outdated;

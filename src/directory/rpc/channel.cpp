@@ -49,9 +49,10 @@ std::shared_ptr<grpc::Channel> create_local_channel(const std::string& socket_pa
 }
 
 std::shared_ptr<grpc::Channel> create_channel(const std::string& target, const TlsFiles& tls_files,
-                                              std::uint32_t replica_index) {
+                                              std::uint32_t replica_index, bool is_exclusive) {
   grpc::ChannelArguments arguments = make_channel_arguments();
   arguments.SetSslTargetNameOverride(get_replica_name(replica_index));
+  arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, is_exclusive ? 1 : 0);
   const auto credentials =
       grpc::SslCredentials({.pem_root_certs = read_pem_file(tls_files.authority),
                             .pem_private_key = read_pem_file(tls_files.private_key),

@@ -34,8 +34,10 @@ inline void require_condition(bool condition, const char* message) {
 }
 
 /// The server at `target` must present the certificate of replica `replica_index`.
+/// Channels to one target share their connection, unless `is_exclusive`.
 std::shared_ptr<grpc::Channel> create_channel(const std::string& target, const TlsFiles& tls_files,
-                                              std::uint32_t replica_index);
+                                              std::uint32_t replica_index,
+                                              bool is_exclusive = false);
 
 /// To a Unix socket, without TLS.
 std::shared_ptr<grpc::Channel> create_local_channel(const std::string& socket_path);

@@ -1,6 +1,7 @@
 #include "directory/transfer/control_client.hpp"
 
 #include "directory/store/rocks_store.hpp"
+#include "runtime/clock.hpp"
 
 namespace cedarline::directory {
 namespace {
@@ -10,15 +11,28 @@ constexpr Duration export_timeout = 16s;
 
 }  // namespace
 
-ChunkReader ControlClient::make_chunk_reader() {
-  return
-      [this](const rpc::ChunkRequest& request) { return call_method(&Stub::ReadChunk, request); };
+ChunkReader ControlClient::make_chunk_reader(DownloadOptions& options) {
+  const auto channel = create_chunk_channel_();
+  const TimePoint start_time = runtime::read_boot_clock();
+  const bool is_connected = channel->WaitForConnected(gpr_time_add(
+      gpr_now(GPR_CLOCK_MONOTONIC), gpr_time_from_nanos(default_timeout.count(), GPR_TIMESPAN)));
+  const Duration handshake_time =
+      is_connected ? runtime::read_boot_clock() - start_time : Duration{};
+  // The handshakes take three round trips, as a chunk may.
+  options.round_trip_time = handshake_time / 3;
+  const Duration timeout = default_timeout + handshake_time;
+  return [stub = std::make_shared<Stub>(channel), timeout](const rpc::ChunkRequest& request) {
+    return rpc::call_method(*stub, &Stub::ReadChunk, request, timeout,
+                            /*waits_for_connection=*/true);
+  };
 }
 
 void ControlClient::download_export(const rpc::Manifest& manifest,
                                     const std::filesystem::path& output_directory,
                                     const DownloadOptions& options) {
-  download_files(manifest, make_chunk_reader(), output_directory, options);
+  DownloadOptions link_options = options;
+  const ChunkReader read_chunk = make_chunk_reader(link_options);
+  download_files(manifest, read_chunk, output_directory, link_options);
 }
 
 rpc::Manifest ControlClient::export_checkpoint(const DownloadOptions& options) {

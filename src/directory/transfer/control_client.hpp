@@ -1,5 +1,7 @@
 #pragma once
 
+#include <grpcpp/channel.h>
+
 #include "base/address.hpp"
 #include "directory/rpc/channel.hpp"
 #include "directory/rpc/control.grpc.pb.h"
@@ -15,7 +17,11 @@ class ControlClient {
   static constexpr Duration default_timeout = 3s;
 
   ControlClient(const Address& address, const rpc::TlsFiles& tls_files, std::uint32_t replica_index)
-      : stub_(rpc::create_channel("ipv4:" + to_string(address), tls_files, replica_index)) {}
+      : stub_(rpc::create_channel("ipv4:" + to_string(address), tls_files, replica_index)),
+        create_chunk_channel_([=] {
+          return rpc::create_channel("ipv4:" + to_string(address), tls_files, replica_index,
+                                     /*is_exclusive=*/true);
+        }) {}
 
   template <typename Method, typename Request>
   auto call_method(Method method, const Request& request, Duration timeout = default_timeout,
@@ -30,7 +36,9 @@ class ControlClient {
   void download_export(const rpc::Manifest& manifest, const std::filesystem::path& output_directory,
                        const DownloadOptions& options);
 
-  ChunkReader make_chunk_reader();
+  /// The result has a connection of its own, so that no status poll waits behind a chunk.
+  /// Sets `options.round_trip_time`.
+  ChunkReader make_chunk_reader(DownloadOptions& options);
   rpc::Manifest export_checkpoint(const DownloadOptions& options);
   /// Does not throw: an export also expires.
   void release_export(const rpc::Manifest& manifest);
@@ -41,6 +49,7 @@ class ControlClient {
 
  private:
   Stub stub_;
+  std::function<std::shared_ptr<grpc::Channel>()> create_chunk_channel_;
 };
 
 }  // namespace cedarline::directory

@@ -19,7 +19,7 @@ namespace {
 constexpr Duration retry_interval = 50ms;
 /// A link must deliver this much within the timeout of a call.
 constexpr std::uint32_t chunk_size_min = 16 << 10;
-/// What a chunk may add to the round trip. The status polls share the connection.
+/// What a chunk may add to a short round trip. The status polls share the link.
 constexpr Duration chunk_duration_max = 400ms;
 /// The link idles for one round trip between two chunks.
 constexpr int round_trips_per_chunk = 4;
@@ -92,9 +92,13 @@ class ChunkFetcher {
     if (requested_size != chunk_size_) {
       return;
     }
-    if (duration > rtt_ + chunk_duration_max) {
+    // A sender that has had only small chunks paces each over up to a round trip, whatever its
+    // size.
+    if (duration > rtt_ + std::max(chunk_duration_max, 2 * options_.round_trip_time)) {
       chunk_size_ = std::max(requested_size / 2, chunk_size_min);
-    } else if (received_size == requested_size && duration < rtt_ + chunk_duration_max / 2) {
+    } else if (received_size == requested_size &&
+               duration <
+                   rtt_ + std::max(chunk_duration_max / 2, options_.round_trip_time * 5 / 4)) {
       chunk_size_ = std::min<std::uint32_t>(2 * requested_size, compute_size_max());
     }
     has_been_fast_ |= is_link_fast();

@@ -15,6 +15,8 @@ struct DownloadOptions {
   double bytes_per_second = 0;
   /// For how long a failed chunk is requested again before the download fails.
   Duration resume_timeout = 3s;
+  /// Of the link, without the transmission of a chunk.
+  Duration round_trip_time{};
   std::stop_token stop_token;
   /// A checkpoint must hold every write that was acknowledged before the download started.
   bool is_linearizable = false;

@@ -105,6 +105,21 @@ TEST_F(DownloadTest, ChunksGrowWithTheRoundTrip) {
   EXPECT_GT(largest_size, chunk_size_max);
 }
 
+TEST_F(DownloadTest, ChunksGrowIfTheSenderPacesEachOverARoundTrip) {
+  constexpr Duration rtt = 450ms;
+  contents.resize(7 * chunk_size_max / 64 + 1);
+  runtime::write_file_atomically(source / "large", contents);
+  manifest = exports.add_export({}, 2, source);
+  std::vector<std::size_t> sizes;
+  const auto read_chunk = [&](const rpc::ChunkRequest& request) {
+    std::this_thread::sleep_for(sizes.empty() ? rtt : rtt + rtt / 2);
+    sizes.push_back(request.size_max());
+    return exports.read_chunk({}, request);
+  };
+  download_files(manifest, read_chunk, output, {.round_trip_time = rtt});
+  EXPECT_EQ(sizes.at(2), 4 * sizes.at(0));
+}
+
 TEST_F(DownloadTest, SeveralChunksAreInFlightOnAFastLink) {
   for (std::size_t index = 0; index < download_stream_count; ++index) {
     runtime::write_file_atomically(source / std::to_string(index), contents);
