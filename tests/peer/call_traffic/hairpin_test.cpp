@@ -27,8 +27,9 @@ struct HairpinTest : testing::TestWithParam<SupernodeMode>, CommandWorld {
 TEST_P(HairpinTest, UserOfTheOnlySupernodeCallsAndIsCalled) {
   WholePeer& supernode = add_user("ann", GetParam());
   WholePeer& client = add_user("bob");
-  ASSERT_TRUE(client.wait_until_attached(2min));
-  ASSERT_TRUE(supernode.wait_until_attached(1min));
+  const TimePoint deadline = network.now + 2min;
+  ASSERT_TRUE(client.wait_until_attached(deadline - network.now));
+  ASSERT_TRUE(supernode.wait_until_attached(deadline - network.now));
   network.run_for(2s);
   expect_call(client, supernode, CallId{1});
   expect_call(supernode, client, CallId{2});
