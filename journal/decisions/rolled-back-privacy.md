@@ -68,4 +68,4 @@ The first is a choice, by the argument above: a change that no reachable party h
 | 13 members are unreachable for 1.5 s, and the directory fails before they are back (`ExpectedFailureBlockThatReachesNoWitnessHolds`) | Blocks fail while they are away |
 | A device resumes or signs in before the returning directory has read its choice: 2 s, and 1 s for each 32 choices of its roster | Grants wait that long |
 | Tables after a `restore`, above 2,000,000 rows | A disk read for each row |
-| The snapshot was taken while a revocation was in flight, which then failed, and exactly one was made later | A version that counts only applied changes cannot be stated without the directory |
+| The snapshot was taken while a revocation was in flight, which then failed, and exactly one was made later (`ExpectedFailureSnapshotWithAFailingBlockInFlightHidesNoLaterOne`) | Not counting it [made a device that died during a block ring for nobody](../bugs/outage-finds.md#a-blocked-caller). Witnesses would need a digest of each change, beside its version |

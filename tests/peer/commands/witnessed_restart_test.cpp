@@ -204,6 +204,21 @@ TEST_F(RolledBackBlockTest, UnsentBlockHidesNoEarlierOne) {
   EXPECT_NE(get_outcome(bob->run_command({call, "ann"})), ok);
 }
 
+// journal/decisions/rolled-back-privacy.md
+TEST_F(RolledBackBlockTest, ExpectedFailureSnapshotWithAFailingBlockInFlightHidesNoLaterOne) {
+  ann->start_process();
+  network.run_for(30s);
+  const CommandId id = ann->submit_command({block_user, "nobody"});
+  network.run_for(10ms);
+  const auto snapshot = ann->records;
+  network.run_for(reply_deadline);
+  ASSERT_EQ(get_outcome(ann->replies.at(id)), ErrorCode::unknown_user);
+  ASSERT_EQ(get_outcome(ann->run_command({block_user, "bob"})), ok);
+  ann->kill_process();
+  ann->records = snapshot;
+  expect_no_ring_without_the_directory();
+}
+
 TEST_F(WitnessedRestartTest, BlockThatWaitsForTheResumeIsSentAfterIt) {
   kill_replicas();
   ann->start_process();
