@@ -198,12 +198,6 @@ std::optional<pb::Response> MemberService::handle_publication(TimePoint now, con
     if (is_stored) {
       queue_broadcast(now, update, held.get());
     }
-    // The record of a later process of a live session needs no query.
-    if (is_stored && version.is_live() &&
-        (!held_version.is_live() ||
-         get_login_epoch(held_version.epoch) != get_login_epoch(version.epoch))) {
-      auditor_.add_user(update.user);
-    }
     if (!held || !version.is_live()) {
       continue;
     }
@@ -240,7 +234,14 @@ void MemberService::handle_session_answer(TimePoint now, const std::string& sign
 }
 
 void MemberService::queue_broadcast(TimePoint now, const Update& update, const Record* replaced) {
-  broadcasts_.mark_changed(update.user, get_version(replaced));
+  const Version previous = get_version(replaced);
+  broadcasts_.mark_changed(update.user, previous);
+  // The record of a later process of a live session needs no query.
+  if (const Version& version = update.record.version;
+      version.is_live() &&
+      (!previous.is_live() || get_login_epoch(previous.epoch) != get_login_epoch(version.epoch))) {
+    auditor_.add_user(update.user);
+  }
   if (membership_.is_joining(now)) {
     early_broadcasts_.try_emplace(update.user, membership_.get_own_group_size());
   }
