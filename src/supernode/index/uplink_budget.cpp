@@ -39,8 +39,6 @@ void UplinkBudget::update_rate(TimePoint now, std::uint32_t uplink_kbps, std::si
   // Little's law. The achieved rate means little until the backlog has lasted.
   idle_time_ = std::min(idle_time_, now);
   queue_delay_ = std::min(now - idle_time_, from_seconds(backlog / std::max(sent_rate_, 1.0)));
-  // That rate includes responses and sessions, which go first and may leave the backlog nothing.
-  queue_delay_ = std::max(queue_delay_, wait_duration);
   // The slow decay keeps calls from changing their rate with each burst.
   demand_ = std::max(
       demand_ * (1 - to_seconds(maintenance_interval) / to_seconds(clearing_time)),

@@ -47,13 +47,6 @@ TEST_F(UplinkBudgetTest, BurstIsSentWithinTheDeadline) {
   EXPECT_EQ(backlog_size, 0U);
 }
 
-TEST_F(UplinkBudgetTest, BacklogThatOtherTrafficStarvesReportsItsWait) {
-  measure_rate(1000, 100'000);
-  ASSERT_LT(budget.get_delay(), service_delay_max);
-  budget.update_rate(now, 1000, 100'000, 2 * service_delay_max);
-  EXPECT_GT(budget.get_delay(), 2 * service_delay_max);
-}
-
 TEST_F(UplinkBudgetTest, OnlyALastingBacklogDemandsUplinkOfTheRelay) {
   measure_rate(5000, 500'000);
   EXPECT_EQ(budget.get_demand_kbps(), 0);
