@@ -436,7 +436,6 @@ void GroupSessions::handle_check(TimePoint now, const Address& sender, const pb:
   session.failure_count = 0;
   session.lookup_member = session.member;
   session.member_delay_ms = check.delay_ms();
-  membership_.handle_member_delay(now, session.member, check.delay_ms() * 1ms);
   if (check.delay_ms() * 1ms > service_delay_max && now >= session.move_time_min &&
       !session.search && move_limiter_.try_consume(now, move_rate)) {
     session.record_failure();

@@ -23,8 +23,6 @@ constexpr std::size_t former_members_max = 16;
 /// Outlasts a short partition, which would otherwise merge groups only to split them again, and the
 /// loading of a new supernode's view.
 constexpr Duration merge_delay = 45s;
-/// A poller tries this many members within the time that one of them falls far behind.
-constexpr std::size_t small_group_size_max = 2;
 
 /// Returns the leases of `range` among `fields`, in ring order and with distinct addresses.
 template <typename Fields>
@@ -464,13 +462,6 @@ void Membership::report_failure(TimePoint now, Lease member) {
   }
 }
 
-void Membership::handle_member_delay(TimePoint now, Lease member, Duration delay) {
-  if (delay > 2 * service_delay_max && delay < loading_delay &&
-      view_.get_roster(get_lease_position(member)).leases.size() <= small_group_size_max) {
-    merge_end_time_ = now + merge_delay;
-  }
-}
-
 void Membership::mark_backlogged(Lease member) {
   if (const auto peer = peers_.find(member); peer != peers_.end()) {
     peer->second.is_backlogged = true;
@@ -577,13 +568,11 @@ Lease Membership::select_delegate(TimePoint now) const {
 // The view allows two depths. Taking the higher once any member has makes the pool settle on one.
 void Membership::update_depth(TimePoint now) {
   const std::uint32_t lowest = compute_depth_min(view_.size());
-  const bool is_merging = now < merge_end_time_;
-  const std::uint32_t highest =
-      is_merging ? lowest : std::min(compute_depth_min(2 * view_.size()), lowest + 1);
+  const std::uint32_t highest = std::min(compute_depth_min(2 * view_.size()), lowest + 1);
   std::uint32_t depth = get_depth();
   if (depth <= highest) {
     depth_supported_time_ = now;
-  } else if (is_merging || now - depth_supported_time_ >= merge_delay) {
+  } else if (now - depth_supported_time_ >= merge_delay) {
     depth = highest;
   }
   // A member loads only from one of equal depth, and nobody follows it until it has loaded.

@@ -54,9 +54,6 @@ class Membership {
                           const ProbeCallback& callback);
   /// Excludes `member` from selection for a while, and pings it.
   void report_failure(TimePoint now, Lease member);
-  /// Takes the delay that a polled member reports. A group whose few members are all far behind is
-  /// merged with its neighbour, if the view allows that depth.
-  void handle_member_delay(TimePoint now, Lease member, Duration delay);
   /// Keeps `member` from being a delegate until its next message.
   void mark_backlogged(Lease member);
   /// Pings `address` if it is in the view.
@@ -185,8 +182,6 @@ class Membership {
   TimePoint discovery_time_;
   /// When the view was last large enough for the depth.
   TimePoint depth_supported_time_;
-  /// Until then, only the least depth is allowed.
-  TimePoint merge_end_time_ = TimePoint::min();
   /// Another depth than the own, if a loaded member has reported one since the last maintenance.
   std::optional<std::uint32_t> reported_depth_;
 };
