@@ -175,11 +175,7 @@ std::optional<pb::Response> MemberService::handle_publication(TimePoint now, con
     return std::nullopt;
   }
   pb::Response response;
-  // The server then repeats its reports to a member that can broadcast them.
-  if (const Duration delay = messenger_.get_budget().get_delay();
-      delay > service_delay_max && membership_.count_own_holders() > 1) {
-    response.set_delay_ms(static_cast<std::uint32_t>(delay / 1ms));
-  }
+  response.set_delay_ms(static_cast<std::uint32_t>(get_broadcast_delay() / 1ms));
   VersionListWriter newer_versions(*response.mutable_versions());
   for (const Update& update : *updates) {
     const Version& version = update.record.version;
@@ -220,6 +216,11 @@ std::optional<pb::Response> MemberService::handle_publication(TimePoint now, con
     }
   }
   return response;
+}
+
+Duration MemberService::get_broadcast_delay() const {
+  const Duration delay = messenger_.get_budget().get_delay();
+  return delay > service_delay_max && membership_.count_own_holders() > 1 ? delay : Duration{};
 }
 
 void MemberService::handle_session_answer(TimePoint now, const std::string& signed_notice) {

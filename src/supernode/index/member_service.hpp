@@ -62,6 +62,8 @@ class MemberService final : private Feed::Owner {
 
   std::optional<pb::Response> handle_publication(TimePoint now, const Sender& sender,
                                                  ByteView batch);
+  /// Returns 0 unless a server must repeat its reports to another member.
+  Duration get_broadcast_delay() const;
   /// For a publication that has been stored. `replaced` may be null.
   void queue_broadcast(TimePoint now, const Update& update, const Record* replaced);
   void toggle_publication_digest(const Record& record);
