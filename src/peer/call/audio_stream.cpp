@@ -104,13 +104,13 @@ void AudioStream::send_packet(TimePoint now, ByteView plaintext) {
           ? is_searching && sent_packet_count_ % congested_packets_per_copy == 0
           : is_searching || conditions_.is_redundant || now < redundancy_expiry_;
   // A copy for every spare relay would overload the few that survive a mass failure.
-  std::size_t copy_count = 0;
+  std::array<std::size_t, 2> copy_counts{};
   const std::size_t copies_per_owner_max =
       (state_.has_single_relay_owner() ? 2 : 1) * relays_per_end_max;
   const auto takes_copy = [&](const Path& path) {
     return !path.is_relay() ||
-           (is_searching ? count_preferred_relays(path) < copies_per_owner_max
-                         : !path.is_draining && !path.is_degraded && ++copy_count == 1);
+           (is_searching ? ++copy_counts.at(path.is_own ? 1 : 0) <= copies_per_owner_max
+                         : !path.is_draining && !path.is_degraded && ++copy_counts.front() == 1);
   };
   const bool sends_in_turn =
       send_path == nullptr && (conditions_.is_yielding || uplink_limiter_.is_low_rate(now));
@@ -132,14 +132,6 @@ void AudioStream::send_packet(TimePoint now, ByteView plaintext) {
     targets.erase(std::ranges::remove(targets, false, &Path::is_confirmed).begin(), targets.end());
   }
   send_copies(now, plaintext, targets, sends_in_turn ? 1 : targets.size());
-}
-
-// The oldest relays are the dead ones after a failure, and must not take every copy.
-std::size_t AudioStream::count_preferred_relays(const Path& path) const {
-  return std::ranges::count_if(paths_, [&](const Path& other) {
-    return other.is_relay() && other.is_own == path.is_own && other.may_deliver() &&
-           std::pair(other.receive_time, path.id) > std::pair(path.receive_time, other.id);
-  });
 }
 
 bool AudioStream::try_admit_unconfirmed_copy(const Path& path, std::size_t frame_size) {

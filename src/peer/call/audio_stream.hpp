@@ -53,9 +53,6 @@ class AudioStream {
   std::optional<double> get_limit_kbps(TimePoint now) const;
   void send_bundle(TimePoint now);
   void send_packet(TimePoint now, ByteView plaintext);
-  /// Counts the relays of its owner that have delivered later than `path`, or as late and are
-  /// older.
-  std::size_t count_preferred_relays(const Path& path) const;
   bool try_admit_unconfirmed_copy(const Path& path, std::size_t frame_size);
   void send_copies(TimePoint now, ByteView frame, std::span<Path* const> targets,
                    std::size_t count_max);
