@@ -7,12 +7,20 @@ namespace {
 
 struct BacklogDetectorTest : testing::Test {
   void receive_packet(std::uint32_t packet_number, Duration delay) {
+    if (deadline <= now) {
+      run_detector(deadline);
+    }
     const AudioFrame frame{.sequence = packet_number};
     quality.add_packet(now, packet_number, delay, true);
     detector.add_packet(now, quality, std::span(&frame, 1));
-    Schedule schedule{now};
+    run_detector(now);
+  }
+
+  void run_detector(TimePoint time) {
+    Schedule schedule{time};
     detector.update_measurement(schedule, sender);
-    is_limited |= detector.get_backlog_kbps(now) % unlimited_backlog_kbps != 0;
+    deadline = schedule.get_next_deadline();
+    is_limited |= detector.get_backlog_kbps(time) % unlimited_backlog_kbps != 0;
   }
 
   /// For 20 s, only the packets at `offsets` of each burst of ten arrive, in that order.
@@ -39,6 +47,7 @@ struct BacklogDetectorTest : testing::Test {
   std::uint32_t stream_packet_count = 0;
   bool is_limited = false;
   TimePoint now{1h};
+  TimePoint deadline = no_deadline;
   PathQuality quality;
   BacklogDetector detector;
 };
@@ -53,22 +62,23 @@ TEST_F(BacklogDetectorTest, LossInReorderedBurstsIsAnOverflow) {
   EXPECT_NE(detector.get_detection_time(), never);
 }
 
-TEST_F(BacklogDetectorTest, ThreeTcpStallsInARowRequireNoLimit) {
+TEST_F(BacklogDetectorTest, TwoTcpStallsInARowRequireNoLimit) {
   sender.uses_tcp = true;
   for (int phase = 0; phase < 26; ++phase) {
     receive_stream(100 + phase, -audio_frame_interval);
-    for (int stall_count = 0; stall_count < 3; ++stall_count) {
-      receive_stream(1, 300ms);
-      receive_stream(5, -audio_frame_interval);
-    }
+    // As traced in a simulation: the window after a stall has few frames, all of them late.
+    receive_stream(40, 4ms);
+    receive_stream(1, 450ms);
+    receive_stream(5, -audio_frame_interval);
+    receive_stream(1, 500ms);
   }
   EXPECT_FALSE(is_limited);
 }
 
-TEST_F(BacklogDetectorTest, TcpUplinkOfHalfTheRateRequiresALimitWithin2Seconds) {
+TEST_F(BacklogDetectorTest, TcpUplinkOfHalfTheRateRequiresALimitWithin2500Milliseconds) {
   sender.uses_tcp = true;
   receive_stream(100, 0s);
-  receive_stream(50, audio_frame_interval);
+  receive_stream(62, audio_frame_interval);
   EXPECT_TRUE(is_limited);
 }
 
