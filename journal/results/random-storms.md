@@ -124,6 +124,7 @@ The worst, seed 20045, failed 44 of 296 calls. With one failing seed in about 45
 
 - **Seed 1046, in both batches: `presence_lag`.** Every victim loses its state, and nearly all change their address, so password sign-ins wait about 19 s for the witnesses. The whole directory then stops for 44 s, and the sign-ins
   wait 16 s more after its return. A device that had changed its password gave up its old session within 0.1 s of the directory's stop, and had no new one for 65 s. 160 of 352 calls failed, most with an end that had not signed in.
+  "Keep the session until its replacement commits" (2529e4b2) fixed that. The last batch includes it, and a later build keeps every promise on this seed.
 - **Seed 1050, in the second batch: `storm_recovery`,** which the checker does not judge there, because the quorum is lost. The victims lose their state, and restart three times. Over 5% were stopped again while their password sign-in
   waited, the longest for 29.8 s, and such a client counts as late if none waited longer. Every client signed in after its last restart. The one that was traced was refused for 16 s after the directory's return, as the witnesses' permits require.
 
