@@ -13,3 +13,14 @@
 **Cost.** Such a peer moves after a second of silence and a round of status requests, and cannot choose the nearest replica or follow a redirect. Through a proxy, the proxy chooses the address. A list of all replicas is still better.
 
 **Test.** `test_addresses[one_name_for_all_replicas]`. It failed at `confirm-network`, and then at the peers' first request, before each fix.
+
+## Gaps of the first fix
+
+A tester, a model, found two.
+
+| `status` | Cause | Fix |
+|---|---|---|
+| Reported an outage, if a cut-off replica answered first | That answer states no replica count, so none seemed to be missing | Without a count it waits for every address |
+| Showed a failure under a healthy replica's index, and one name in each row | The index was the row's position | A row has its replica's own index and IP. Two silent rows may exchange their indexes |
+
+The same test now checks both.

@@ -172,7 +172,7 @@ bool has_answer(const NetworkStatus& status) {
 std::string format_status_json(const NetworkStatus& status) {
   Json replicas = Json::array();
   for (const ReplicaReport& report : status.replicas) {
-    replicas.push_back({{"index", replicas.size()},
+    replicas.push_back({{"index", report.index.value_or(replicas.size())},
                         {"address", format_address(report)},
                         {"state", get_replica_state(report)}});
     if (!report.local_error.empty()) {
@@ -210,8 +210,8 @@ std::string format_status_text(const NetworkStatus& status) {
                                  status.replicas.size());
   for (std::size_t index = 0; index < status.replicas.size(); ++index) {
     const ReplicaReport& report = status.replicas[index];
-    text +=
-        fmt::format("  {}  {:<21}  {}", index, format_address(report), get_replica_state(report));
+    text += fmt::format("  {}  {:<21}  {}", report.index.value_or(index), format_address(report),
+                        get_replica_state(report));
     text += report.local_error.empty() ? "" : ": " + report.local_error;
     text += report.status ? fmt::format(", revision {}", report.status->revision) : "";
     text += report.needs_files ? ", needs the newest key file and network.toml\n" : "\n";

@@ -82,6 +82,24 @@ NetworkStatus summarize_reports(std::vector<ReplicaReport> reports) {
   return summary;
 }
 
+/// For reports whose positions mean nothing, because replicas share a name. Each is shown by its
+/// IP. The silent ones get the indexes that no answer has, in an arbitrary order.
+void assign_replica_indexes(std::vector<ReplicaReport>& reports) {
+  std::uint32_t free_index = 0;
+  for (ReplicaReport& report : reports) {
+    while (std::ranges::any_of(reports, [&](const ReplicaReport& other) {
+      return other.status && other.status->replica_index == free_index;
+    })) {
+      ++free_index;
+    }
+    report.index = report.status ? report.status->replica_index : free_index++;
+    if (report.address.ip != 0) {
+      report.host.clear();
+    }
+  }
+  std::ranges::stable_sort(reports, {}, &ReplicaReport::index);
+}
+
 /// Each replica is asked as soon as it has an address and a route, so DNS delays no other one.
 class StatusQuery {
  public:
@@ -112,20 +130,25 @@ class StatusQuery {
   }
 
  private:
-  /// Returns how many replicas the answers state beyond those that have answered.
-  std::size_t count_missing_replicas() const {
+  /// Returns how many replicas the answers state beyond those that have answered. A replica that
+  /// does not serve may state no count, and then the result is nothing.
+  std::optional<std::size_t> count_missing_replicas() const {
     std::set<std::uint32_t> indexes;
     std::size_t replica_count = 0;
     for (const auto& [address, status] : statuses_) {
       indexes.insert(status.replica_index);
-      replica_count = std::max<std::size_t>(replica_count, status.replica_count);
+      replica_count = std::max<std::size_t>(
+          {replica_count, status.replica_count,
+           status.recovery_advice.value_or(directory::RecoveryAdvice()).replica_count});
     }
-    return replica_count - std::min(replica_count, indexes.size());
+    return replica_count == 0
+               ? std::nullopt
+               : std::optional(replica_count - std::min(replica_count, indexes.size()));
   }
 
   bool is_complete(const ReplicaReport& report) const {
     return report.status &&
-           (count_missing_replicas() == 0 ||
+           (count_missing_replicas() == 0U ||
             std::ranges::all_of(list_addresses(report), [&](const Address& address) {
               return statuses_.contains(address);
             }));
@@ -135,7 +158,7 @@ class StatusQuery {
   /// that no other report accounts for.
   std::vector<ReplicaReport> add_further_replicas() const {
     std::vector<ReplicaReport> reports = reports_;
-    auto missing_count = static_cast<std::ptrdiff_t>(count_missing_replicas()) -
+    auto missing_count = static_cast<std::ptrdiff_t>(count_missing_replicas().value_or(0)) -
                          std::ranges::count(reports, false, [](const ReplicaReport& report) {
                            return report.status.has_value();
                          });
@@ -155,6 +178,9 @@ class StatusQuery {
               {address, has_answer ? std::optional(answer->second) : std::nullopt, entry.host});
         }
       }
+    }
+    if (reports.size() > reports_.size()) {
+      assign_replica_indexes(reports);
     }
     return reports;
   }

@@ -15,6 +15,8 @@ struct ReplicaReport {
   std::string local_error;                         ///< Why this machine could not ask it, if so.
   /// Another replica or the queried network file has a newer configuration, or its own is damaged.
   bool needs_files = false;
+  /// Set if it is not the position of the report, as when replicas share a name.
+  std::optional<std::uint32_t> index;
 };
 
 /// The pool as the most current replica sees it, and admission over all serving replicas.

@@ -30,6 +30,11 @@ table ip backend {{
   }}
 }}
 """
+PROTOCOL_DROP_RULES = """
+table ip protocols {{
+  chain input {{ type filter hook input priority filter; iifname "uplink" meta l4proto {} drop; }}
+}}
+"""
 
 
 def read_pool(network: NatNetwork) -> tuple[int, dict[str, int]]:
@@ -112,6 +117,10 @@ def check_one_name_for_all_replicas(network: NatNetwork) -> None:
     replicas[0].terminate()
     replicas[0].wait()
     network.wait_for_status("2 of 3 serving")
+    status = json.loads(run_cedarline("status", "--network", network.network_file, "--json").stdout)
+    assert [(entry["index"], entry["address"], entry["state"] == "unreachable")
+            for entry in status["replicas"]] == [
+                (index, f"{ip}:7000", index == 0) for index, ip in enumerate(ips)]
 
     def is_call_placed(caller: Peer, callee: Peer) -> bool:
         reply = caller.try_command("call", user=callee.get_status()["user"])
@@ -123,6 +132,13 @@ def check_one_name_for_all_replicas(network: NatNetwork) -> None:
         wait_until(lambda: is_call_placed(caller, callee), FAILOVER_TIMEOUT)
         run_successfully("admin", "--network", network.network_file, "--key",
                          network.directory / "network/admin-key.toml", "get-settings")
+
+    # Replica 0 cannot serve, and answers first, because `status` tries TCP later.
+    for index, protocol in enumerate(("tcp", "udp", "udp")):
+        run_command(f"replica{index}", "nft --file -", PROTOCOL_DROP_RULES.format(protocol))
+    start_replica(0)
+    network.wait_for_status("not_serving")
+    assert "2 of 3 serving" in run_cedarline("status", "--network", network.network_file).stdout
 
 
 def check_replica_tests_the_last_eligible_peer(network: NatNetwork) -> None:
