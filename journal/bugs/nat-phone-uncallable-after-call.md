@@ -12,3 +12,8 @@ The probe cannot go to the new address: that may be another handset, whose 481 w
 **Cost.** A muted phone that answers nothing for 8 s, just after another handset of its account has registered or dialled, loses its call.
 
 **Tests.** `test_baresip_behind_a_nat_has_audio_after_each_step` failed at each step before its fix, and so did `test_registration_follows_a_phone_that_dials_from_a_new_port`.
+
+## Open requests
+
+A tester, a model, then found two gaps. A hold or BYE that was open when the phone registered from a new port was repeated only to the old one, and the hold's timeout ended the call. It is now sent again to the new port.
+And a probe that was open at the phone's restart suppressed the urgent one, which now replaces it. `test_open_request_follows_a_phone_to_its_new_port` and `test_restarted_phone_is_asked_again_while_a_probe_is_open` failed before.

@@ -143,7 +143,9 @@ void Dialog::set_hold(bool is_holding) {
 // A user agent may accept OPTIONS without looking for its dialog, but must refuse such an INFO with
 // 481 (RFC 2976, section 2.2).
 void Dialog::send_probe(bool is_urgent) {
-  if (state_ == State::established && !sent_request_) {
+  if (state_ == State::established &&
+      (!sent_request_ || (is_urgent && !is_probe_urgent_ &&
+                          nta_outgoing_method(sent_request_.get()) != sip_method_invite))) {
     is_probe_urgent_ = is_urgent;
     send_request(sip_method_info);
   }
@@ -171,8 +173,14 @@ void Dialog::handle_request_timeout() {
 }
 
 void Dialog::update_route(const Address& source) {
-  if (!context_.user_agent.trunk_address && source.ip == context_.remote_address.ip) {
-    destination_ = source;
+  if (context_.user_agent.trunk_address || source.ip != context_.remote_address.ip ||
+      std::exchange(destination_, source) == source) {
+    return;
+  }
+  // A transaction repeats its request only to the old port.
+  if (is_confirmed_ && sent_request_ && nta_outgoing_status(sent_request_.get()) == 0) {
+    send_request(state_ == State::closing ? sip_method_bye
+                                          : nta_outgoing_method(sent_request_.get()));
   }
 }
 

@@ -61,9 +61,10 @@ void Line::handle_register(Message request) {
     }
   }
   // Only the same phone repeats or replaces its Contact. Its NAT may have lost its mapping.
-  if (addition && registration_ && (is_removed || addition->contact == registration_->contact) &&
-      has_call()) {
-    bridges_.back()->update_route(registration_->source, addition->source);
+  if (addition && registration_ && (is_removed || addition->contact == registration_->contact)) {
+    for (const auto& bridge : bridges_) {
+      bridge->update_route(registration_->source, addition->source);
+    }
   }
   if (addition && has_call() && (!registration_ || registration_->call_id != addition->call_id)) {
     bridges_.back()->handle_possible_restart(now);

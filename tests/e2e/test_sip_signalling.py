@@ -131,6 +131,38 @@ def test_registration_follows_a_phone_that_dials_from_a_new_port(network: Networ
     phone.wait_for_message("INVITE")
 
 
+def test_open_request_follows_a_phone_to_its_new_port(network: Network) -> None:
+    Gateway(network, format_phone("ann"))
+    bob = start_callee(network, "bob")
+    phone = register_phone(network, "ann")
+    phone.dial("bob")
+    call_id, _ = answer_dial(phone, bob)
+    for method in ("INVITE", "BYE"):
+        if method == "INVITE":
+            bob.run_command("set_hold", call_id=call_id, held=True)
+        else:
+            bob.run_command("hang_up", call_id=call_id)
+        phone.wait_for_message(method)
+        phone.socket = network.enter_context(socket.socket(type=socket.SOCK_DGRAM))
+        phone.socket.bind((phone.ip, 0))
+        phone.socket.settimeout(DEFAULT_TIMEOUT)
+        assert phone.register().status == 200
+        phone.accept_request(method, phone.format_sdp("recvonly") if method == "INVITE" else "")
+
+
+def test_restarted_phone_is_asked_again_while_a_probe_is_open(network: Network) -> None:
+    Gateway(network, 'media_timeout = "1 s"\n' + format_phone("ann"))
+    bob = start_callee(network, "bob")
+    phone = register_phone(network, "ann")
+    phone.dial("bob")
+    call_id, _ = answer_dial(phone, bob)
+    phone.wait_for_message("INFO")
+    phone.wait_for_message("OPTIONS")
+    assert phone.register().status == 200
+    phone.respond(phone.wait_for_message("INFO"), 481)
+    bob.wait_for_event("call_ended", call_id=call_id)
+
+
 def test_registration_outlasts_a_restart_of_the_gateway(network: Network) -> None:
     gateway = Gateway(network, format_phone("ann"))
     bob = start_callee(network, "bob")
