@@ -121,6 +121,22 @@ TEST_P(InterruptedChangesTest, DeviceThatIsKilledBeforeTheRepliesRingsInAnOutage
 
 INSTANTIATE_TEST_SUITE_P(Scripts, InterruptedChangesTest, testing::Range(0, 3));
 
+TEST_F(DurableReplyTest, DeviceThatWasKilledDuringAnAdditionRingsThroughLaterWitnesses) {
+  ann->submit_command({add_contact, "carl"});
+  ASSERT_TRUE(network.run_until([&] { return get_account("ann").contacts.size() == 2; }, 1s));
+  ann->kill_process();
+  for (std::size_t index = 0; index < 24; ++index) {
+    const std::string name = "successor" + std::to_string(index);
+    cluster.import_account({.name = name}, password);
+    add_user(name, SupernodeMode::always);
+    peers[index].kill_process();
+    network.run_for(index % 6 == 5 ? 1min : 0s);
+  }
+  restart_in_outage(*ann);
+  network.run_for(30s);
+  EXPECT_EQ(get_outcome(bob->run_command({call, "ann"})), ok);
+}
+
 TEST_F(DurableReplyTest, WritesOfASignInDelayNeitherARingNorACallControl) {
   WholePeer& device = add_slow_device(1400ms);
   const CommandId sign_in_id = device.submit_command(make_sign_in("ann"));
