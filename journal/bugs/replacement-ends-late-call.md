@@ -18,6 +18,7 @@ The replacement has two steps. The first lets the certificate [expire](snapshot-
 the replacement, and starts no further call. That keeps the expiry's login epoch, and fences it again, so that the parties of a copy's call get their notices. `models/replacements.pml` was written first, and has three variants that fail.
 
 The directory now gives callers the location hint of a session whose certificate has expired. The witnesses' verdict on such a certificate no longer ends a call.
+An outside tester found that it still ended a ring as `superseded` when the directory fell silent. That ring now lasts until its permit expires: `RingOfARevokedCertificateDoesNotEndAsSupersededInAnOutage`.
 
 | Option | Verdict |
 |---|---|

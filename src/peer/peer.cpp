@@ -84,6 +84,7 @@ struct Peer::Components final : overlay::Listener,
         telemetry(context, session, *this),
         commands(context, session, *this) {
     session.use_attachments(attachments);
+    calls.set_revocation_check([this] { return session.may_be_revoked(); });
     session.set_invisibility_loader(&presence::ChosenPresence::load_invisibility);
     session.require_lists(
         [this](const directory::SignInGrant& grant) {

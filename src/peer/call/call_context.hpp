@@ -62,6 +62,8 @@ struct CallContext {
   link::Port& port;
   /// As the attachments report it.
   bool is_directory_silent = false;
+  /// Returns whether this device's own password change may have raised the witnesses' floor.
+  std::function<bool()> may_be_revoked = [] { return false; };
   /// The one call that is being dialled, is ringing or is connected; or null.
   Call* active_call = nullptr;
   TimePoint update_time = no_deadline;

@@ -29,6 +29,11 @@ class CallManager final : public overlay::Component, private link::Handler {
   /// Takes the commands of api::Handler::calls. `command.user` is normalized.
   void handle_command(TimePoint now, CommandId id, const Command& command);
 
+  /// See CallContext::may_be_revoked.
+  void set_revocation_check(std::function<bool()> check) {
+    context_.may_be_revoked = std::move(check);
+  }
+
   /// Fails a `call` command that has no reply yet with `cancelled`.
   void cancel_dial(TimePoint now);
 

@@ -179,7 +179,8 @@ void PermitRenewer::handle_witness_result(const Request& request, TimePoint now,
   }
   if (permit) {
     add_permit(request, permit->expiry, witnesses_);
-  } else if (error == ErrorCode::superseded || error == ErrorCode::cancelled) {
+  } else if ((error == ErrorCode::superseded && !context_.may_be_revoked()) ||
+             error == ErrorCode::cancelled) {
     refusal_ = refusal_.value_or(call::EndState::SUPERSEDED);
   }
   if (error == ErrorCode::superseded) {

@@ -200,11 +200,15 @@ bool Session::is_session_busy() const {
 // The expiry of this device's own certificate raises the witnesses' floor too. The replacement
 // follows the call, and the directory reports another process meanwhile.
 void Session::handle_witnessed_epoch(TimePoint now) {
-  const DeviceRecord& record = device_store_.get_record();
-  if (!call_party_ || !record.certificate ||
-      (!record.certificate->needs_replacement && record.next_token_nonce == 0)) {
+  if (!call_party_ || !may_be_revoked()) {
     handle_second_process(now);
   }
+}
+
+bool Session::may_be_revoked() const {
+  const DeviceRecord& record = device_store_.get_record();
+  return record.certificate &&
+         (record.certificate->needs_replacement || record.next_token_nonce != 0);
 }
 
 void Session::handle_session_seen(TimePoint now, const overlay::SeenSession& session) {

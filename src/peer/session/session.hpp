@@ -74,6 +74,8 @@ class Session final : public overlay::Component,
   /// Returns whether the replacement of the certificate is about to end the granted session. A
   /// command that `needs_directory` also waits after an unanswered attempt.
   bool is_replacement_open(bool needs_directory) const;
+  /// Returns whether the certificate may have expired after this device's own password change.
+  bool may_be_revoked() const;
   /// Only the replacement in progress then lets the device dial.
   bool is_certificate_revoked() const { return sign_in_.is_certificate_revoked(); }
   /// Returns until when an open replacement delays a command that needs no directory.

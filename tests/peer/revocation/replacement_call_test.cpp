@@ -154,6 +154,19 @@ TEST_F(ReplacementCallTest, DeviceRingsWhileItsCertificateIsBeingFenced) {
   expect_call_to_last_and_replacement_to_follow();
 }
 
+TEST_F(ReplacementCallTest, RingOfARevokedCertificateDoesNotEndAsSupersededInAnOutage) {
+  ASSERT_NO_FATAL_FAILURE(change_password_after_witness_permit());
+  ASSERT_EQ(get_outcome(bob_->run_command({call, "ann"})), ok);
+  kill_replicas();
+  network.run_for(reply_deadline);
+  for (const WholePeer* peer : {ann_, bob_}) {
+    EXPECT_EQ(std::ranges::find(peer->events.rbegin(), peer->events.rend(), EventKind::call_ended,
+                                &Event::kind)
+                  ->reason,
+              CallEndReason::permit_expired);
+  }
+}
+
 TEST_F(ReplacementCallTest, DeviceDialsOnceItsCertificateIsFenced) {
   ASSERT_NO_FATAL_FAILURE(change_password_after_witness_permit());
   network.run_for(witness::witness_wait - 9s);
