@@ -44,7 +44,7 @@ Five cases had been left open for their cost. Each now has a fix, and a test in 
 | Case | Fix | Cost |
 |---|---|---|
 | The directory fails within 5 s of a removal or an `invisible`, or a block's directives are lost | The replica that answers sends the floor at once, and holds its reply until 21 members have it. That replaces the push of each block by every replica | The reply waits for a round trip to the witnesses and their sync: at most 1.5 s. Each takes 31 signatures, so a replica does it for only 80 choices a second |
-| Members that joined later know nothing of a removal | Pages have the list version of every signed-in user who has changed a list. After a `restore` they read the account's offset, up to 2,000,000 rows | Up to 32 bytes a user in a table, not 12, by calculation. A device that was killed before it stored an addition rings for nobody in an outage, if 13 members have joined since |
+| Members that joined later know nothing of a removal | Pages read the version of a signed-in user's last revocation, which the account now keeps, or after a `restore` its offset. That stops at 2,000,000 rows | A read of the store for each row whose lists have changed, and 20 bytes in a table for each such user. [The first attempt](../bugs/open-addition-misstates-list-version.md) had neither the read nor the limit |
 | They know only that the user is invisible | Pages read the exact version | A read of the store for each invisible row |
 | An `invisible` has reached only the witnesses, and the device starts after the directory's return. The same for the user's next device | The device marks that confirmation in its signed nonce. Members keep such choices, and the directory reads and stores them | One log command for 32 choices. An account keeps the version of a visible choice too, so that a report cannot undo it |
 | Until its grant or confirmation, the device rings for a stranger | It rings only for mutual contacts until then | Other callers wait for the confirmation, so [former attachments](former-attachments.md) no longer speed them up. In `shared-patch` with 2,500 clients, seeds 1 and 2, the time to callable rose from 2.0 and 1.9 s to 2.3 s at p95, and from 2.7 and 2.6 s to 2.9 and 3.2 s at p99 |
@@ -67,5 +67,5 @@ The first is a choice, by the argument above: a change that no reachable party h
 |---|---|
 | 13 members are unreachable for 1.5 s, and the directory fails before they are back (`ExpectedFailureBlockThatReachesNoWitnessHolds`) | Blocks fail while they are away |
 | A device resumes or signs in before the returning directory has read its choice: 2 s, and 1 s for each 32 choices of its roster | Grants wait that long |
-| Tables after a `restore`, above 2,000,000 rows | A disk read for each row |
+| Above 2,000,000 rows, tables lack removals, and after a `restore` blocks too | A disk read for each row |
 | The snapshot was taken while a revocation was in flight, which then failed, and exactly one was made later (`ExpectedFailureSnapshotWithAFailingBlockInFlightHidesNoLaterOne`) | Not counting it [made a device that died during a block ring for nobody](../bugs/outage-finds.md#a-blocked-caller). Witnesses would need a digest of each change, beside its version |

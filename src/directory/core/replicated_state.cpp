@@ -790,6 +790,9 @@ void ReplicatedState::apply_write(SessionRow& row, const proto::Command& command
     rosters_.add_detail({.user = row.user,
                          .login_epoch = row.epoch,
                          .list_version = offset + account.list_version});
+    if (rules_ >= LogRules::version_0_4) {
+      account.attributes.set_revocation_list_version(offset + account.list_version);
+    }
   }
   if (is_changed) {
     accounts_.put_account(row.user, account);

@@ -35,17 +35,18 @@ constexpr Duration renewal_gap_min = 2s;
 /// Members that answer, but acknowledge no floor, must not block takeovers for ever.
 constexpr Duration fence_age_max = 4 * witness::witness_wait;
 
-// Any list change may have been a removal.
+// The device of a user without blocks does not count an addition that it has yet to store.
 std::uint32_t find_list_version(const ReplicatedState& state, const SessionRow& row) {
-  if (row.has_blocked_users == 0 &&
-      (row.list_version <= initial_list_version || !row.may_have_process())) {
-    return 0;
-  }
   const VersionOffsets& offsets = state.get_version_offsets();
-  const auto account =
-      offsets.latest > offsets.minimum && state.get_sessions().size() <= read_rows_max
-          ? state.get_accounts().find_account(row.user)
-          : std::nullopt;
+  const bool needs_account = row.has_blocked_users != 0 ? offsets.latest > offsets.minimum
+                                                        : row.list_version > initial_list_version &&
+                                                              row.may_have_process();
+  const auto account = needs_account && state.get_sessions().size() <= read_rows_max
+                           ? state.get_accounts().find_account(row.user)
+                           : std::nullopt;
+  if (row.has_blocked_users == 0) {
+    return account ? account->attributes.revocation_list_version() : 0;
+  }
   return std::max(offsets.minimum, account ? account->version_offset : 0) + row.list_version;
 }
 

@@ -133,8 +133,23 @@ void ListSynchronizer::handle_grant(TimePoint now, const overlay::SessionInfo& s
 }
 
 // An unconfirmed change may be that block, and start_session has replaced the key for it.
-void ListSynchronizer::handle_missing_block() {
+// As ContactCache::are_open_changes_witnessed. Any other change would only hide a later revocation
+// that a rollback has lost.
+std::size_t ListSynchronizer::count_witnessed_unconfirmed_changes() const {
   if (!book_.has_unconfirmed_changes()) {
+    return 0;
+  }
+  const auto& changes = book_.get_table()->get_unconfirmed_changes();
+  const bool has_blocks =
+      book_.has_block_list() && !book_.get_table()->get_blocked_users()->empty();
+  return has_blocks ||
+                 std::ranges::any_of(changes, is_revocation, &ContactTable::UnconfirmedChange::kind)
+             ? changes.size()
+             : 0;
+}
+
+void ListSynchronizer::handle_missing_block() {
+  if (count_witnessed_unconfirmed_changes() == 0) {
     own_record_.start_session(std::nullopt);
   }
 }
@@ -366,9 +381,8 @@ overlay::StoredBlock ListSynchronizer::find_stored_block(UserId user) const {
   const bool has_grant =
       session != nullptr && session->confirmation == overlay::Confirmation::directory;
   const std::uint32_t sent_change_count = has_grant ? open_change_count_ : 0;
-  const auto list_version =
-      static_cast<std::uint32_t>(book_.get_header().list_version + sent_change_count +
-                                 book_.get_table()->get_unconfirmed_changes().size());
+  const auto list_version = static_cast<std::uint32_t>(
+      book_.get_header().list_version + sent_change_count + count_witnessed_unconfirmed_changes());
   if (book_.is_blocked(user)) {
     return {present, list_version};
   }

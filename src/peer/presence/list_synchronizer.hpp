@@ -67,6 +67,7 @@ class ListSynchronizer {
   bool has_granted_lists(const overlay::SessionInfo& session) const;
   /// Returns whether the book may hold the lists of a deleted account that had the session's name.
   bool may_hold_earlier_account(const overlay::SessionInfo& session) const;
+  std::size_t count_witnessed_unconfirmed_changes() const;
   bool is_block_uncertain(UserId user) const;
   std::shared_ptr<CachedList> share_cached_list(UserId owner);
   /// Returns false if there is no cached list.

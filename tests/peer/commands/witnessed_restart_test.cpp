@@ -451,6 +451,33 @@ TEST_F(RolledBackChoiceTest, WitnessesThatJoinedLaterKnowOfARemovalAfterARestore
   expect_hidden_after_rollback();
 }
 
+TEST_F(RolledBackChoiceTest, WitnessesThatJoinedLaterAcceptADeviceThatDiedDuringAnAddition) {
+  const std::size_t contact_count = get_account("ann").contacts.size();
+  ann->submit_command({add_contact, "carl"});
+  ASSERT_TRUE(network.run_until([&] { return get_account("ann").contacts.size() > contact_count; },
+                                reply_deadline));
+  stop_ann();
+  replace_witnesses();
+  kill_replicas();
+  ann->start_process();
+  network.run_for(20s);
+  EXPECT_EQ(get_outcome(bob->run_command({call, "ann"})), ok);
+}
+
+TEST_F(RolledBackChoiceTest, AdditionWithAnUnknownOutcomeHidesNoLaterBlock) {
+  kill_replicas();
+  ASSERT_EQ(get_outcome(ann->run_command({add_contact, "nobody"})), ErrorCode::outcome_unknown);
+  network.run_for(2s);
+  snapshot = ann->records;
+  cluster.restart_replicas();
+  network.run_for(40s);
+  ASSERT_EQ(get_outcome(ann->run_command({block_user, "bob"})), ok);
+  stop_ann();
+  kill_replicas();
+  expect_hidden_after_rollback();
+  EXPECT_NE(get_outcome(bob->run_command({call, "ann"})), ok);
+}
+
 TEST_F(RolledBackChoiceTest, RemovalHoldsIfTheDirectoryFailsWithItsReply) {
   snapshot = ann->records;
   ASSERT_EQ(get_outcome(ann->run_command({remove_contact, "bob"})), ok);
