@@ -14,3 +14,7 @@
 **Cost.** One byte in an invite. In an outage, the first such call rings about a second later, and a modified client that has a contact request from an invisible user can ring that user without accepting it. A caller of 0.3 still fails.
 
 **Test.** `PendingContactTest`.
+
+## A regression
+
+The next tester, a model, rang an invisible user from a device whose lists had the name's previous owner. The caller's word now counts only if neither name has been reused (`ReusedNameCallTest`, which failed before). Such users keep the original bug.

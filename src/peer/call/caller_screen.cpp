@@ -20,9 +20,11 @@ CallerScreen::Caller::Caller(const call::Invite& invite)
 
 bool CallerScreen::try_admit_caller(TimePoint now, const Caller& caller) {
   if (!context_.contacts.try_admit_caller(now, caller.is_stranger ? stranger : caller.user)) {
-    // A caller that lies gains little: it could accept the request instead.
+    // A caller that lies gains little: it could accept the request instead. Either side's lists
+    // may have an earlier account of a reused name.
     return caller.is_contact && !caller.is_name_reused &&
            context_.contacts.is_known_contact(caller.user) &&
+           !context_.directory.get_session()->ticket.certificate.claims.is_name_reused &&
            update_confirmation(now, caller).unanswered_since <= now - directory_overdue_delay;
   }
   return !caller.is_name_reused || context_.contacts.try_admit_caller(now, stranger) ||

@@ -133,8 +133,8 @@ void ListSynchronizer::handle_grant(TimePoint now, const overlay::SessionInfo& s
 }
 
 // An unconfirmed change may be that block, and start_session has replaced the key for it.
-// As ContactCache::are_open_changes_witnessed. Any other change would only hide a later revocation
-// that a rollback has lost.
+// The witnesses have the version of the last revocation, or the latest of a user with a block. Any
+// other change would only hide a later revocation that a rollback has lost.
 std::size_t ListSynchronizer::count_witnessed_unconfirmed_changes() const {
   if (!book_.has_unconfirmed_changes()) {
     return 0;

@@ -83,6 +83,9 @@ class Session final : public overlay::Component,
   /// A replacement waits until the dial has ended.
   void set_dialling(bool is_dialling) { is_dialling_ = is_dialling; }
 
+  bool has_unstored_invisibility() const {
+    return active_ && active_->unstored_presence == Presence::invisible;
+  }
   bool is_waiting_for_slot() const {
     return sign_in_.is_resuming() && sign_in_.is_waiting_for_slot();
   }

@@ -331,9 +331,11 @@ void Session::poll_notices(TimePoint now, std::optional<UserId> call_party,
 void Session::store_presence(TimePoint now, Presence presence,
                              directory::InvisibilityVersion version) {
   if (active_) {
+    // The witnesses would pass an `invisible` on unless they hear of its withdrawal too.
+    const bool concerns_witnesses = presence == Presence::invisible || has_unstored_invisibility();
     active_->unstored_presence = presence;
     active_->invisibility_version = version;
-    if (presence == Presence::invisible && (!has_grant() || active_->presence_failure_count > 0)) {
+    if (concerns_witnesses && (!has_grant() || active_->presence_failure_count > 0)) {
       context_.broadcast.handle_change(now, overlay::Change::invisibility_unstored);
     }
     // Only the grant shows whether a choice from the state directory is outdated, so the first one

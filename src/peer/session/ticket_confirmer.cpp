@@ -52,7 +52,7 @@ void TicketConfirmer::handle_change(TimePoint now, overlay::Change change) {
   } else if (change == user_blocked || change == invisibility_unstored) {
     request_time_ = std::min(request_time_, now + block_confirmation_delay);
     is_deferrable_ = false;
-    if (change == invisibility_unstored) {
+    if (change == invisibility_unstored && session_.has_unstored_invisibility()) {
       unstored_version_ = privacy_.get_invisibility_version();
     }
   }

@@ -37,5 +37,24 @@ TEST_F(PendingContactTest, UserThatHasNotAcceptedDoesNotRing) {
   EXPECT_EQ(ann->count_events(EventKind::ringing), 0);
 }
 
+using ReusedNameCallTest = PoolFixture;
+
+TEST_F(ReusedNameCallTest, ContactOfTheNamesPreviousOwnerDoesNotRing) {
+  start_network(roster_pool_size);
+  run_successfully(*bob, {add_contact, "ann"});
+  bob->kill_process();
+  run_successfully(*ann, {.kind = delete_account, .password = password});
+  run_successfully(*ann, {.kind = create_account, .user = "ann", .password = password});
+  run_successfully(*ann, make_sign_in("ann"));
+  run_successfully(*ann, {.kind = set_presence, .presence = Presence::invisible});
+  run_successfully(*ann, {add_contact, "bob"});
+  network.run_for(30s);
+  kill_replicas();
+  bob->start_process();
+  ASSERT_TRUE(wait_until_signed_in(*bob));
+  network.run_for(10s);
+  EXPECT_EQ(get_outcome(bob->run_command(make_call_to_ann())), ErrorCode::unreachable);
+}
+
 }  // namespace
 }  // namespace cedarline::test

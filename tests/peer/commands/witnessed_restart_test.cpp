@@ -6,6 +6,7 @@
 #include "command_world.hpp"
 #include "protocol/directory/datagram_type.hpp"
 #include "protocol/directory/directive.hpp"
+#include "protocol/witness/witness_request.hpp"
 
 namespace cedarline::test {
 namespace {
@@ -409,14 +410,16 @@ TEST_F(RolledBackChoiceTest, NextDeviceStartsWithAChoiceThatOnlyTheWitnessesHad)
 TEST_F(RolledBackChoiceTest, WitnessesDoNotUndoALaterVisibleChoice) {
   kill_replicas();
   choose_presence(Presence::invisible);
-  choose_presence(Presence::online);
   int choice_report_count = 0;
   bool is_reporting = false;
   network.filter = [&](const Packet& packet) {
     const auto report = directory::parse_witness_report(packet.datagram);
     choice_report_count += report && report->has_unstored_choices() ? 1 : 0;
-    return is_reporting || !report || report->unstored_choices().empty();
+    // The witnesses do not hear of the withdrawal.
+    return !witness::parse_witness_request(packet.datagram) &&
+           (is_reporting || !report || report->unstored_choices().empty());
   };
+  choose_presence(Presence::online);
   cluster.restart_replicas();
   network.run_for(1min);
   is_reporting = true;
