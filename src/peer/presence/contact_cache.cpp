@@ -24,10 +24,20 @@ void ContactCache::reply_once_stored(TimePoint now, Acknowledgement acknowledgem
 }
 
 void ContactCache::close_change(TimePoint now, CommandKind kind, UserId user) {
-  schedule_store(now);
+  if (are_open_changes_witnessed()) {
+    schedule_store(now);
+  }
   auto& changes = open_changes_.get_mutable();
   changes.erase(std::ranges::find(changes, ContactTable::UnconfirmedChange{user, kind}));
   open_changes_.reset_if_empty();
+  open_revocation_count_ -= is_revocation(kind) ? 1 : 0;
+}
+
+// They hear of the version after each revocation, and their tables have that of a user with a
+// block.
+bool ContactCache::are_open_changes_witnessed() const {
+  return open_revocation_count_ > 0 || (!open_changes_->empty() && book_.has_block_list() &&
+                                        !book_.get_table()->get_blocked_users()->empty());
 }
 
 void ContactCache::store_open_changes(TimePoint now, std::function<void(TimePoint now)> release) {

@@ -10,9 +10,8 @@ inline bool is_revocation(CommandKind kind) {
 
 /// Writes the contact book to the state directory. The stored copy holds every change that has been
 /// acknowledged to the user, or is erased; on a disk that allows neither, it may lack a change
-/// other than a revocation (a block or a removal). It holds every change, as unconfirmed, from
-/// before that is sent, because a restarted device may have to ring and publish without the
-/// directory.
+/// other than a revocation. It holds a revocation (a block or a removal) from before that is sent,
+/// because a restarted device may have to ring and publish without the directory.
 class ContactCache {
  public:
   struct Acknowledgement {
@@ -35,13 +34,14 @@ class ContactCache {
   /// Call before a list change is sent.
   void open_change(CommandKind kind, UserId user) {
     open_changes_.get_mutable().push_back({user, kind});
+    open_revocation_count_ += is_revocation(kind) ? 1 : 0;
   }
   /// Call once for each open_change, when its outcome is known or its command has failed.
   void close_change(TimePoint now, CommandKind kind, UserId user);
   /// Returns whether the witnesses may hear of a list version that the open changes raise. A
   /// restarted device states its stored version plus its unconfirmed changes, and is refused if
   /// that is lower.
-  bool are_open_changes_witnessed() const { return !open_changes_->empty(); }
+  bool are_open_changes_witnessed() const;
   /// Stores the open changes as unconfirmed, and then calls `release`: within a second, even if
   /// the disk fails. The last `release` of one write stands for the earlier ones.
   void store_open_changes(TimePoint now, std::function<void(TimePoint now)> release);
@@ -83,6 +83,7 @@ class ContactCache {
   Lazy<WaitingCommands> waiting_;
   Lazy<std::vector<ContactTable::UnconfirmedChange>> open_changes_;
   TimePoint store_time_ = no_deadline;
+  std::uint32_t open_revocation_count_ = 0;
   bool are_blocks_outdated_ = false;
   bool is_awaiting_grant_ = false;
 };
