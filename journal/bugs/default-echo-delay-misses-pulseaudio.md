@@ -15,11 +15,17 @@ The stated delay is now only the first estimate.
 
 My first version took the correlation of one lag, and moved only for an echo within 20 ms of the reference. An echo that straddles two frames has only 0.5 at each, so it locked late, and left 25 dB. The sum of two lags with a threshold of 0.65 then locked on unrelated synthetic speech. 0.8 does not.
 
-| The tester's script, at a load of about 150 on 32 cores | Echo reduction |
+| The tester's script | Echo reduction |
 |---|---|
-| Before | 3, 6, 21, 26 and 33 dB |
-| After | 42, 43 and 43 dB, with the threshold of 0.65 |
+| Before | 3, 6, 21, 26 and 33 dB, at a load of about 150 on 32 cores |
+| After | 43 dB in three runs of three, on one core beside a full CI |
 
 **Cost.** A wrong delay leaves echo until about 3 s of the other user's speech have passed. No real room was tried, and its reverberation lowers the correlation; the stated delay then holds.
 
 **Tests.** `PcmVoice.RemovesEchoWhoseDelayIsFarFromTheEstimate`, which failed before, and `EchoDelayEstimator.FindsNoEchoInUnrelatedSpeech`.
+
+## Rhythmic audio
+
+A tester, a model, found a regression. A note every 250 ms correlates at the true lag and one period earlier, so the estimator replaced a correct delay, and left 3 to 10 dB.
+The delay in use now stays while one of its lags has 60% of the best correlation. The script then gave 58 dB or more. With a wrong stated delay, such audio can still select a wrong lag until speech follows.
+`PcmVoice.KeepsACorrectDelayForRhythmicAudio` failed before.

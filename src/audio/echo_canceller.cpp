@@ -78,11 +78,13 @@ void EchoCanceller::add_played_frame(PcmView frame) {
 void EchoCanceller::remove_echo(MutablePcmView captured_frame) {
   estimator_.add_captured_frame(captured_frame);
   if (const std::optional<std::size_t> lag = estimator_.get_lag()) {
-    const Duration delay = static_cast<int>(*lag) * audio_frame_interval;
-    const Duration remaining_delay = delay - std::ssize(played_frames_) * audio_frame_interval;
-    if ((remaining_delay < covered_delay_min && !played_frames_.empty()) ||
-        remaining_delay > covered_delay_max) {
-      set_delay(delay);
+    const std::size_t held_count = played_frames_.size();
+    const std::size_t first_lag =
+        held_count == 0 ? 0 : held_count + covered_delay_min / audio_frame_interval;
+    const std::size_t last_lag = held_count + covered_delay_max / audio_frame_interval;
+    if ((*lag < first_lag || *lag > last_lag) &&
+        !estimator_.has_plausible_lag(first_lag, last_lag)) {
+      set_delay(static_cast<int>(*lag) * audio_frame_interval);
     }
   }
   const webrtc::StreamConfig format(rate_, 1);

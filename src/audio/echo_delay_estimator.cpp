@@ -14,6 +14,8 @@ constexpr double power_floor = 1e4;
 constexpr double correlation_min = 0.8;
 /// Over one abrupt onset of loud speech, because one change correlates with any other.
 constexpr double square_sum_min = 100;
+/// Above the half that one frame of a straddling echo has.
+constexpr double plausible_share_min = 0.6;
 constexpr int confirmed_frame_count_min = 1s / audio_frame_interval;
 
 /// Sets `level` to that of `frame`, and returns its change.
@@ -59,6 +61,20 @@ void EchoDelayEstimator::add_captured_frame(PcmView frame) {
 std::optional<std::size_t> EchoDelayEstimator::get_lag() const {
   return confirmed_frame_count_ == confirmed_frame_count_min ? std::optional(best_lag_)
                                                              : std::nullopt;
+}
+
+bool EchoDelayEstimator::has_plausible_lag(std::size_t first_lag, std::size_t last_lag) const {
+  return find_pair_sum_max(first_lag, last_lag) >=
+         plausible_share_min * find_pair_sum_max(0, lag_count);
+}
+
+double EchoDelayEstimator::find_pair_sum_max(std::size_t first_lag, std::size_t last_lag) const {
+  double sum_max = 0;
+  for (std::size_t lag = first_lag; lag <= last_lag && lag < lag_count; ++lag) {
+    const double next_sum = lag + 1 < lag_count ? std::max(product_sums_[lag + 1], 0.0) : 0;
+    sum_max = std::max(sum_max, product_sums_[lag] + next_sum);
+  }
+  return sum_max;
 }
 
 }  // namespace cedarline::audio

@@ -18,8 +18,14 @@ class EchoDelayEstimator {
   /// Returns how many frames were played after the one whose echo is captured now. Returns nothing
   /// unless the correlation has shown that lag for a second.
   std::optional<std::size_t> get_lag() const;
+  /// Returns whether a lag from `first_lag` to `last_lag` correlates nearly as well as the best.
+  /// For a periodic signal, several do.
+  bool has_plausible_lag(std::size_t first_lag, std::size_t last_lag) const;
 
  private:
+  /// Returns the highest sum of the products at one of those lags and the next.
+  double find_pair_sum_max(std::size_t first_lag, std::size_t last_lag) const;
+
   double played_level_ = 0;
   double captured_level_ = 0;
   /// By lag. The sums forget their terms exponentially.

@@ -119,6 +119,25 @@ TEST(PcmVoice, RemovesEchoWhoseDelayIsFarFromTheEstimate) {
   EXPECT_GT(measure_echo_reduction({.rate = 16'000, .echo_delay = 400ms}, 100ms), 25);
 }
 
+TEST(PcmVoice, KeepsACorrectDelayForRhythmicAudio) {
+  constexpr int rate = 16'000;
+  std::mt19937 generator(1);
+  Samples notes;
+  for (int note = 0; note < 48; ++note) {
+    const double frequency = 220 * std::exp2(static_cast<double>(generator() % 24) / 12);
+    for (int index = 0; index < rate / 4; ++index) {
+      const double time = static_cast<double>(index) / rate;
+      notes.push_back(static_cast<std::int16_t>(14'000 * std::exp(-20 * time) *
+                                                std::sin(2 * std::numbers::pi * frequency * time)));
+    }
+  }
+  for (const Duration delay : {270ms, 330ms, 430ms}) {
+    const Recording recording =
+        run_call({.rate = rate, .echo_delay = delay}, delay, notes, Samples(notes.size()));
+    EXPECT_GT(measure_level(recording.captured) - measure_level(recording.sent), 25) << delay / 1ms;
+  }
+}
+
 TEST(EchoDelayEstimator, FindsNoEchoInUnrelatedSpeech) {
   constexpr int rate = 8000;
   const std::size_t frame_size = count_frame_samples(rate);
