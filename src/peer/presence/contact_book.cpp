@@ -61,6 +61,7 @@ void ContactBook::cancel_access_read(UserId user) {
 }
 
 void ContactBook::reset_contacts(TimePoint now, UserId owner) {
+  unknown_contacts_.forget_split();
   for (Observation& observation : observations_) {
     show_presence(now, get_contacts().find_contact(observation.get_user())->user_name, observation,
                   Presence::offline);
@@ -484,9 +485,8 @@ void ContactBook::show_presence(TimePoint now, const std::string& user_name,
                                 Observation& observation, Presence presence) {
   if (observation.shown_presence != presence) {
     observation.shown_presence = presence;
-    unknown_contacts_.erase_contact(observation.get_user());
-    context_.emit_event(
-        now, {.kind = EventKind::presence_changed, .user = user_name, .presence = presence});
+    unknown_contacts_.show_change(now, context_, get_contacts(), observation.get_user(), user_name,
+                                  presence);
   }
 }
 

@@ -17,6 +17,7 @@ void UnknownContacts::apply_uncertainty(TimePoint now, overlay::Context& context
                                         const ContactTable& contacts,
                                         const Uncertainty& uncertainty,
                                         PresenceGetter get_held_presence) {
+  is_pool_split_ = uncertainty.is_pool_split;
   if (uncertainty == Uncertainty{} && !names_.is_allocated()) {
     return;
   }
@@ -34,6 +35,17 @@ void UnknownContacts::apply_uncertainty(TimePoint now, overlay::Context& context
       erase_contact(user);
     }
     emit_presence(now, context, user_name, is_unknown ? Presence::unknown : held);
+  }
+}
+
+void UnknownContacts::show_change(TimePoint now, overlay::Context& context,
+                                  const ContactTable& contacts, UserId user,
+                                  const std::string& user_name, Presence presence) {
+  if (!is_pool_split_ || presence != Presence::offline || !contacts.find_contact(user)) {
+    erase_contact(user);
+    emit_presence(now, context, user_name, presence);
+  } else if (names_.get_mutable().try_emplace(user, user_name).second) {
+    emit_presence(now, context, user_name, Presence::unknown);
   }
 }
 

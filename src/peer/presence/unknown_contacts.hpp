@@ -32,14 +32,22 @@ class UnknownContacts {
   /// Shows exactly those of `contacts` as unknown that `uncertainty` covers.
   void apply_uncertainty(TimePoint now, overlay::Context& context, const ContactTable& contacts,
                          const Uncertainty& uncertainty, PresenceGetter get_held_presence);
-  /// For a contact whose held presence has changed. The caller emits the event.
-  void erase_contact(UserId user);
+  /// Shows a change of the held presence of `user`. In a split pool, one of `contacts` that has
+  /// gone offline may only have moved to another part, and is shown as unknown.
+  void show_change(TimePoint now, overlay::Context& context, const ContactTable& contacts,
+                   UserId user, const std::string& user_name, Presence presence);
+  /// For the end of a session.
+  void forget_split() { is_pool_split_ = false; }
   /// Shows those that are not in `contacts` as offline.
   void erase_removed_contacts(TimePoint now, overlay::Context& context,
                               const ContactTable& contacts);
 
  private:
+  void erase_contact(UserId user);
+
   Lazy<absl::btree_map<UserId, std::string>> names_;
+  /// As of the last apply_uncertainty.
+  bool is_pool_split_ = false;
 };
 
 }  // namespace cedarline::presence

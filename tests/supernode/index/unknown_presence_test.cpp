@@ -144,6 +144,26 @@ TEST_F(UnknownPresenceTest, ClientsLeaveTheSmallerPartOfASplitPool) {
   }
 }
 
+// No part has half of the pool, so eve keeps moving among them.
+TEST_F(UnknownPresenceTest, ContactThatMovesBetweenThreePartsIsNeverShownOffline) {
+  link_accounts("dan", "eve");
+  PresenceDevice& dan = add_device("dan", {0, 1});
+  add_device("eve", {0, 2, 4});
+  network.run_for(30s);
+  network.filter = [this](const Packet& packet) {
+    const Address& destination = packet.destination.address;
+    return std::ranges::count(pool, packet.source) == 0 ||
+           std::ranges::count(pool, destination) == 0 ||
+           (packet.source.ip - 1) / 2 == (destination.ip - 1) / 2;
+  };
+  network.run_for(presence_lag_max);
+  EXPECT_FALSE(dan.wait_until_shown("eve", Presence::offline, 3min));
+  network.filter = {};
+  network.run_for(presence_lag_max);
+  EXPECT_EQ(dan.shown_presence["eve"], Presence::online);
+  EXPECT_EQ(ann->shown_presence["cat"], Presence::offline);
+}
+
 TEST_F(UnknownPresenceTest, ClientLeavesAServerThatAloneCannotReachAGroup) {
   add_supernodes(70);
   network.run_for(3min);
