@@ -64,3 +64,12 @@ send near their rate from the cold start on, about half of it signalling, and ma
 about 7,000 violations of `presence_lag` where 0.2.0 has 2,700, probably because `unknown` counts as wrong.
 
 `test_storm_on_quarter_megabit_uplinks_fails_few_calls` is the expected failure: with 800 clients, 67% of the calls fail, and none at 5,000 kbit/s.
+
+## Merging a slow group (failed)
+
+A group of one or two members mostly arises after a mass failure, while the pool keeps a depth that is one above the least. "Merge a small index group whose members are far behind" took the least depth at once when such a
+member reported over 10 s, and `ExpectedFailureGroupWithOneSlowMemberShowsArrivingClientsInTime` passed. But [after the loss of most of a slow pool](presence-after-mass-failures.md), every supernode then
+subscribes and loads again at the worst moment: the longest lag rose from 68, 44 and 84 s to 96, 74 and 101 s. It was reverted. It did not help a pool at its least depth either.
+
+**The 120 contacts are no limit of every design.** The count above holds for records with a signature for each watcher. A tag under the presence key would be far shorter, but would let any contact forge a presence together
+with a supernode, so it was not built. `PresenceUplinkTest.ExpectedFailureQuarterMegabitShowsArrivingClientsInTime` is back.

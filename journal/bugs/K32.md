@@ -90,3 +90,6 @@ The budget of 1,000 a second is a choice.
 
 **Cost.** A poll is padded by 364 bytes, since no reply is larger than its request. Any client can see who has signed in while no supernode takes that notice, and can
 delay the delivery by polling for notices and dropping them.
+
+That limit holds only for polling. The directory could push a notice to the address of the session's last request, if each client kept that NAT mapping open with packets that need not reach a replica. It would have to hold an
+address for every session. That was not tried, so it is a known issue: `SessionValidatorTest.ExpectedFailureOnlyClientThatReachesTheDirectoryLearnsInTime`.

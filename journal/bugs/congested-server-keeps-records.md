@@ -32,3 +32,9 @@ Rejected by reasoning:
 publish again, and one that cannot within 15 s shows as offline until it has moved.
 
 **Tests.** `CongestedServerTest.ReportDoesNotWaitForBulkTraffic` and `RecordLapsesIfNoReportArrives`. Both failed before.
+
+## A watcher without uplink (open)
+
+On later code, seeds 1, 11 and 13 to 16 had 26 to 34 s, and seed 12 had one violation of 85 s. That watcher, with about 500 contacts, was itself one of the congested hosts. It sent 45 to 74 kbit/s
+of relay datagrams, apparently a call's audio, into its 24 kbit/s, so it kept losing its attachments and never completed a subscription. Giving its presence requests the priority of call setup changed nothing: 85 s again.
+That experiment was not committed. The cause is a [slow end](K37.md) that does not lower its rate. It has no test.

@@ -56,3 +56,9 @@ So "a part that is also cut off from the directory looks exactly like a crash" w
 **Open.** A client that can reach only a part of at most a third is shown `offline`: `UnknownPresenceTest.ExpectedFailureClientThatCannotLeaveASmallPartIsNotShownOffline`. The attempt above that
 moved every record does not help it either. A lower threshold for `unknown` would let a few unreachable supernodes make every offline contact unknown. The same holds in a part without the directory for the clients of
 a supernode none of whose clients is attached outside. If the part and its clients reach nobody else, the rest receives exactly what it would after their crash, and no design can differ.
+
+## Three parts
+
+A model, as a tester, split nine supernodes into three parts. Clients kept moving, the part that each had left reported it detached, and watchers showed that change as `offline` until their next Check made it
+`unknown`. While its server reports a split, a client now shows such a change as `unknown` at once. A true sign-out looks the same then. The moves themselves remain, and cost traffic.
+`UnknownPresenceTest.ContactThatMovesBetweenThreePartsIsNeverShownOffline` failed before.

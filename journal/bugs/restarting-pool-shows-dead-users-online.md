@@ -26,3 +26,10 @@ has not yet noticed the restart. It was not kept.
 
 Since no member can tell, the watcher now shows [`unknown`](../decisions/unknown-presence.md) after 45 s. The test became
 `RepeatedRestartTest.StoppedUserIsUnknownWithRestartsEvery4Seconds`.
+
+`ExpectedFailureStoppedUserGoesOfflineWithRestartsEvery4Seconds` stands beside it again, because supernodes that stored their records might pass it.
+
+## A false claim (open)
+
+Any account can set the field of the first fix. `RepeatedRestartTest.ExpectedFailureFalseClaimOfRestartsShowsNobodyOffline` shows a user offline who returns 13 s after a restart of the pool. The claim could be confined to the
+claimant's own stream, or a supernode could remember its own restarts. Neither was tried.

@@ -93,7 +93,7 @@ The table was in memory, and a new member did not load it. So after every member
 | A member withholds a record until the directory has answered | Rejected by reasoning: presence must outlast the directory, and each sign-in would show 4 s later |
 
 **Cost**, by calculation. A role report grows by about 150 bytes, and by up to 280 after sign-ins, of which 96 pad it for the reply. The directory reads 4 to 16 rows for each, and signs only for a replaced session.
-A load takes 10 kbit/s for up to an hour. The fields are additive. The load generator's emulated pool sends no queries, so the replica's CPU time was not measured.
+A load takes 10 kbit/s for up to an hour. The fields are additive, but a member of an earlier version counts each request for notices as malformed. The load generator's emulated pool sends no queries, so the replica's CPU time was not measured.
 
 **Tests.** `IgnoredNoticeTest.IndexRefusesThePresenceAfterEveryMemberHasRestarted` was the expected failure. `LostNoticeTest.DirectoryRepeatsTheNoticeOfAPublishedSession` fails without the queries.
 

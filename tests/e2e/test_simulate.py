@@ -179,6 +179,19 @@ def test_timeouts_everywhere_promote_at_most_half_of_the_candidates(tmp_path: Pa
     assert len(promoted) <= 30
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="journal/bugs/presence-after-mass-failures.md")
+def test_loss_of_most_of_a_slow_pool_keeps_its_bounds(tmp_path: Path) -> None:
+    settings = ("population.online=1500", "population.accounts=7500", "duration=90s",
+                "supernode.uplink_kbps=1000", "event.0.supernode_fraction=0.9")
+    run_cedarline("simulate", REPOSITORY / "scenarios/pool-loss.toml", "--out", tmp_path,
+                  "--no-history", "--media-sample", "0.1", "--presence-sample", "1",
+                  *(f"--set={setting}" for setting in settings))
+    metrics = load_report(tmp_path)["metrics"]
+    assert metrics["presence_lag_max"] <= 60
+    assert metrics["orphan_recovery_p99"] <= 4
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/K16.md")
 def test_storm_on_quarter_megabit_uplinks_fails_few_calls(tmp_path: Path) -> None:
     settings = ("population.online=800", "population.accounts=4000", "supernode.uplink_kbps=256",
