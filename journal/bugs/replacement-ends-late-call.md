@@ -19,6 +19,7 @@ the replacement, and starts no further call. That keeps the expiry's login epoch
 
 The directory now gives callers the location hint of a session whose certificate has expired. The witnesses' verdict on such a certificate no longer ends a call.
 An outside tester found that it still ended a ring as `superseded` when the directory fell silent. That ring now lasts until its permit expires: `RingOfARevokedCertificateDoesNotEndAsSupersededInAnOutage`.
+It also ended the session when an `invisible` was shown to the witnesses in an outage: `InvisibilityKeepsTheSessionOfARevokedCertificateInAnOutage`. They still do not record that choice.
 
 | Option | Verdict |
 |---|---|

@@ -198,9 +198,11 @@ bool Session::is_session_busy() const {
 }
 
 // The expiry of this device's own certificate raises the witnesses' floor too. The replacement
-// follows the call, and the directory reports another process meanwhile.
+// follows, and the directory reports another process meanwhile.
 void Session::handle_witnessed_epoch(TimePoint now) {
-  if (!call_party_ || !may_be_revoked()) {
+  const auto& stored = device_store_.get_record().certificate;
+  const bool awaits_replacement = stored && stored->needs_replacement && is_session_reported();
+  if (!awaits_replacement && (!call_party_ || !may_be_revoked())) {
     handle_second_process(now);
   }
 }

@@ -167,6 +167,19 @@ TEST_F(ReplacementCallTest, RingOfARevokedCertificateDoesNotEndAsSupersededInAnO
   }
 }
 
+TEST_F(ReplacementCallTest, InvisibilityKeepsTheSessionOfARevokedCertificateInAnOutage) {
+  ASSERT_NO_FATAL_FAILURE(change_password_after_witness_permit());
+  kill_replicas();
+  for (const Presence presence : {Presence::invisible, Presence::online}) {
+    ASSERT_EQ(get_outcome(ann_->run_command({.kind = set_presence, .presence = presence})), ok);
+    network.run_for(15s);
+    ASSERT_TRUE(ann_->get_status().is_signed_in);
+  }
+  cluster.restart_replicas();
+  network.run_for(1min);
+  EXPECT_EQ(get_outcome(ann_->run_command({call, "bob"})), ok);
+}
+
 TEST_F(ReplacementCallTest, DeviceDialsOnceItsCertificateIsFenced) {
   ASSERT_NO_FATAL_FAILURE(change_password_after_witness_permit());
   network.run_for(witness::witness_wait - 9s);
