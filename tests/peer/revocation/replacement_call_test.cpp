@@ -187,6 +187,13 @@ TEST_F(ReplacementCallTest, DeviceDialsOnceItsCertificateIsFenced) {
 }
 
 // journal/bugs/replacement-ends-late-call.md
+TEST_F(ReplacementCallTest, ExpectedFailureDeviceRingsInAnOutageBetweenTheTwoSteps) {
+  ASSERT_NO_FATAL_FAILURE(change_password_after_witness_permit());
+  kill_replicas();
+  network.run_for(1min);
+  EXPECT_EQ(get_outcome(bob_->run_command({call, "ann"})), ok);
+}
+
 TEST_F(ReplacementCallTest, ExpectedFailureDeviceDialsWhileItsCertificateIsBeingFenced) {
   ASSERT_NO_FATAL_FAILURE(change_password_after_witness_permit());
   EXPECT_EQ(get_outcome(ann_->run_command({call, "bob"})), ok);
