@@ -35,3 +35,7 @@ A record is erased 75 s after its detach, and restarts take 60 to 240 s, so memb
 Seed 1 ran a prototype that forwarded while the directory answered too. The small capacity gives the index several groups: at the default, ff8d915e took only 1.38 to 1.59 s, against 2.32 s at full size. It was not run again at full size.
 
 **Costs.** Up to 2.5 MB at a member, by count. In an outage, each copy of an invite for a user that has lately stopped makes up to three more messages. A device whose first supernodes are all new to it takes the old path.
+
+## Since then
+
+A restored session [rings only for mutual contacts until it is confirmed](rolled-back-privacy.md#the-second-round). So the figures above now hold only for those callers, and were not measured again for the others.

@@ -1,4 +1,4 @@
-// A stranger dials a device that is restarting, while the directory is away.
+// A stranger or a contact dials a device that is restarting, while the directory is away.
 #include <gtest/gtest.h>
 
 #include <set>
@@ -61,6 +61,11 @@ TEST_P(FormerAttachmentTest, DeviceRingsBeforeItHasPublishedItsLocation) {
   stop_ann_and_replicas();
   ASSERT_TRUE(dial_and_wait_for_ring());
   EXPECT_EQ(ann->count_events(EventKind::signed_in), 0);
+}
+
+TEST_P(FormerAttachmentTest, StrangerRingsOnceTheDeviceIsConfirmed) {
+  stop_ann_and_replicas();
+  EXPECT_TRUE(dial_and_wait_for_ring());
 }
 
 TEST_P(FormerAttachmentTest, DeviceThatHasForgottenInvisibleDoesNotRing) {
