@@ -9,7 +9,7 @@
 
 **Fix.** For a user without blocks, witnesses hold only the version of the last revocation. Such a device counts its unconfirmed changes only if one of them is a revocation.
 
-"Store every list change before it is sent" fixed the first independently, at a sync for each addition. Alone it would widen the second.
+"Store every list change before it is sent" fixed the first independently, at a sync for each addition, and was then dropped. Alone it would widen the second.
 
 **Cost.** Pages read the account, so above 2,000,000 rows they omit removals again. The second bug [remains](../decisions/rolled-back-privacy.md#what-remains) for an unapplied revocation, and for a user who already had a block.
 

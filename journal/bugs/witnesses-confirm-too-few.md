@@ -37,6 +37,9 @@ Unless stated, half of the uplinks have 0.4 to 1.5 Mbit/s, and the others 2 to 2
 
 **Tests.** `FirstMembersBackFromAMassRestartGetLeasesForTwoMinutes` and `WitnessRateTest`. A roster whose members all restart after the directory has failed still signs nothing.
 
+A replica that restarts with them has never counted a quorum, and grants no such lease (`ExpectedFailureRestartedReplicasLeaseTheFirstMembersBack`; found by a tester, a model). If its start opened the two minutes, each restart of a replica would
+begin a blocked roster's wait again. The time of the last quorum would have to be in the log. That was not attempted.
+
 ## At full size
 
 In the next flash restart of 300,000 clients, `status` showed four rosters, and full coverage again at 55 s. While the directory was away, 500 to 1,000 devices a second signed in, against about 2,600 in the model. That gap is not traced.

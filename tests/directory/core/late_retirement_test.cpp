@@ -63,6 +63,17 @@ TEST_F(LateRetirementTest, FirstMembersBackFromAMassRestartGetLeasesForTwoMinute
   EXPECT_FALSE(has_lease_after_restart(*members[2]));
 }
 
+// journal/bugs/witnesses-confirm-too-few.md
+TEST_F(LateRetirementTest, ExpectedFailureRestartedReplicasLeaseTheFirstMembersBack) {
+  ASSERT_TRUE(wait_for_coverage());
+  stop_members(witness::roster_size);
+  cluster.restart_replicas();
+  witnesses.front().memberships.clear();
+  witnesses.front().set_running(true);
+  network.run_for(30s);
+  EXPECT_GT(witnesses.front().memberships.begin()->second.lease_expiry, network.now);
+}
+
 TEST_F(LateRetirementTest, SmallerQuorumEndsNoRoster) {
   ASSERT_TRUE(wait_for_coverage());
   stop_members(absent_count_max);

@@ -56,5 +56,22 @@ TEST_F(ReusedNameCallTest, ContactOfTheNamesPreviousOwnerDoesNotRing) {
   EXPECT_EQ(get_outcome(bob->run_command(make_call_to_ann())), ErrorCode::unreachable);
 }
 
+// journal/bugs/pending-invisible-contact-fails-in-outage.md
+TEST_F(ReusedNameCallTest, ExpectedFailureContactThatHasAcceptedRingsWithoutTheDirectory) {
+  start_network(roster_pool_size);
+  run_successfully(*ann, {.kind = delete_account, .password = password});
+  run_successfully(*ann, {.kind = create_account, .user = "ann", .password = password});
+  run_successfully(*ann, make_sign_in("ann"));
+  for (WholePeer* peer : {ann, bob}) {
+    run_successfully(*peer, {.kind = set_presence, .presence = Presence::invisible});
+  }
+  run_successfully(*ann, {add_contact, "bob"});
+  run_successfully(*bob, {add_contact, "ann"});
+  network.run_for(30s);
+  kill_replicas();
+  network.run_for(10s);
+  EXPECT_EQ(get_outcome(bob->run_command(make_call_to_ann())), ok);
+}
+
 }  // namespace
 }  // namespace cedarline::test
