@@ -45,3 +45,8 @@ The device cannot dial between the expiry and the end of the fence: `ExpectedFai
 
 A callee cannot tell the old certificate's device from a copy, so either both can dial with it or neither. A new certificate is released only once no permit for the old one is valid, which is up to 15.9 s after the witnesses' last.
 While those two rules hold, the gap can only be moved: waiting before the expiry would let a stolen copy dial for as long. The revocation was given priority.
+
+By the same two rules, a directory that fails in that gap leaves the device without a valid certificate, and only the directory can sign one: `ExpectedFailureDeviceRingsInAnOutageBetweenTheTwoSteps`.
+Releasing the new certificate before the fence has finished would shorten the gap to a round trip. It changes a safety rule of the rosters, and was not tried.
+
+An outside tester left two leads, each seen once and not traced. A snapshot from between the two steps resumed after its original had been killed. A restored session in a call answered `call` with `unavailable`, not `limit_exceeded`.
