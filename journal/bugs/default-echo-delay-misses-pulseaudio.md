@@ -29,3 +29,5 @@ My first version took the correlation of one lag, and moved only for an echo wit
 A tester, a model, found a regression. A note every 250 ms correlates at the true lag and one period earlier, so the estimator replaced a correct delay, and left 3 to 10 dB.
 The delay in use now stays while one of its lags has 60% of the best correlation. The script then gave 58 dB or more. With a wrong stated delay, such audio can still select a wrong lag until speech follows.
 `PcmVoice.KeepsACorrectDelayForRhythmicAudio` failed before.
+
+**A lead**, seen once by that tester: with a stated delay 20 ms above the true one, the canceller restarts once, and removes only about 10 dB for 5 s.

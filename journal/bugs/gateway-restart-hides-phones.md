@@ -9,3 +9,5 @@
 **Cost.** One unsynchronized write for each REGISTER, on a further thread. A power loss, a step of the wall clock, or a stop that outlasts the NAT's mapping still leaves the wait.
 
 **Test.** `test_registration_outlasts_a_restart_of_the_gateway`, which failed before.
+
+By reading, a write or a removal is dropped while 500 others wait for the disk. The previous registration then holds after a restart, until its expiry.

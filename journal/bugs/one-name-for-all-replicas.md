@@ -24,3 +24,8 @@ A tester, a model, found two.
 | Showed a failure under a healthy replica's index, and one name in each row | The index was the row's position | A row has its replica's own index and IP. Two silent rows may exchange their indexes |
 
 The same test now checks both.
+
+## Leads
+
+The same tester's, not fixed and without tests. `status` counts only the replicas that the name lists, so it says "3 of 3" if two of five are dead and unlisted. By reading, a peer behind a proxy cannot leave a replica
+that accepts TCP but does not serve, and `check-reboot` accepts an index up to the number of addresses.
