@@ -30,9 +30,6 @@ constexpr double loss_decay = 0.7;
 constexpr std::uint32_t counted_losses_max = 6;
 /// Loss that outlasts the sender's limit by this much does not depend on its rate.
 constexpr Duration overflow_duration_max = 8s;
-/// This much loss limits the rate even then. Other traffic can spoil a trial, and the
-/// full rate would then displace everything else that the sender sends.
-constexpr double saturation_loss = 0.55;
 constexpr Duration search_duration = 1s;
 
 constexpr Duration drain_trial_delay_min = 1s;
@@ -176,10 +173,8 @@ void BacklogDetector::evaluate_window(TimePoint now, const Sender& sender) {
   const bool is_unbounded =
       is_changing && delay_min_ > foreign_queue_.get_delay_max() &&
       (delay_min_ > buffer_delay_max || (is_falling_behind && is_deficit_confirmed));
-  const bool is_saturated = lost_packet_sum_ > saturation_loss * sent_packet_sum_;
   requires_limit_ =
-      is_unbounded ||
-      (is_overflowing && (is_saturated || now < overflow_start_ + overflow_duration_max));
+      is_unbounded || (is_overflowing && now < overflow_start_ + overflow_duration_max);
   limit_time_ = requires_limit_ ? now : limit_time_;
   if ((!sender.awaits_search || backlog_start_ + search_duration <= now) &&
       (is_changing || requires_limit_)) {
