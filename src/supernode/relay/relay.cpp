@@ -46,6 +46,10 @@ constexpr Duration shortage_duration_min = 2s;
 /// Longer than the pause between a call's rounds of attempts.
 constexpr Duration shortage_timeout = 3s;
 
+/// A call's share pays for its notices. In a queue, the same last ones of each period's burst would
+/// be dropped, and those calls would keep the full rate.
+constexpr TrafficClass rate_limit_notice_class = TrafficClass::relayed_audio;
+
 /// The packet that exceeds an allowance still passes, and each end gets a notice in each period.
 std::size_t compute_allowance_bytes(double share_kbps) {
   constexpr double overhead_bytes = 270;
@@ -436,7 +440,7 @@ void Relay::send_draining_notices(TimePoint now, const Reservation& reservation)
       validator_.send_notice(now, *reservation.ends[to_underlying(Side::owner)].endpoint,
                              call::MediaType::draining,
                              call::replace_side(reservation.token, Side::guest),
-                             TrafficClass::relay_setup, call::rate_limit_payload);
+                             rate_limit_notice_class, call::rate_limit_payload);
     }
     return;
   }
@@ -444,7 +448,7 @@ void Relay::send_draining_notices(TimePoint now, const Reservation& reservation)
     if (const auto& endpoint = reservation.ends[to_underlying(side)].endpoint) {
       validator_.send_notice(
           now, *endpoint, call::MediaType::draining, call::replace_side(reservation.token, side),
-          TrafficClass::relay_setup,
+          reservation.is_rate_limited() ? rate_limit_notice_class : TrafficClass::relay_setup,
           reservation.is_rate_limited() ? ByteView(call::rate_limit_payload) : ByteView{});
     }
   }

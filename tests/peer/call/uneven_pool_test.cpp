@@ -1,5 +1,6 @@
 // Calls in a full pool of four supernodes, of which one has most of the uplink and is lost.
 #include <list>
+#include <ranges>
 
 #include "link/uplink_scheduler.hpp"
 #include "peer/call/call_fixture.hpp"
@@ -28,8 +29,11 @@ struct UnevenPoolTest : CallTest {
     CallClient& client = clients.emplace_back(
         world, Address{10 + index % 80, static_cast<std::uint16_t>(1 + index / 80)},
         "user" + std::to_string(index));
-    client.sign_in({get_supernode_address(0), get_supernode_address(1 + index % 3),
-                    get_supernode_address(1 + (index + 1) % 3)});
+    client.sign_in(has_two_supernodes
+                       ? overlay::AddressList{get_supernode_address(0), get_supernode_address(1)}
+                       : overlay::AddressList{get_supernode_address(0),
+                                              get_supernode_address(1 + index % 3),
+                                              get_supernode_address(1 + (index + 1) % 3)});
     client.publish_location();
     return client;
   }
@@ -81,6 +85,7 @@ struct UnevenPoolTest : CallTest {
   }
 
   link::UplinkScheduler large_uplink{network.add_host({9, 1}), small_uplink_kbps};
+  bool has_two_supernodes = false;
   std::list<CallClient> clients;
   std::vector<std::pair<CallClient*, CallId>> connected_ends;
 };
@@ -93,6 +98,34 @@ TEST_F(UnevenPoolTest, CallsSurviveTheLossOfThreeQuartersOfTheUplink) {
 
 // The others have no room for the low rate of every call.
 TEST_F(UnevenPoolTest, CallsSurviveTheLossOfMostOfTheUplink) { expect_calls_to_survive_loss(0.85); }
+
+// journal/bugs/full-relay-starves-some-calls.md
+TEST_F(UnevenPoolTest, CallsOfOneFullRelayGetSimilarShares) {
+  world.config.allows_direct_media = false;
+  world.config.supernode.uplink_kbps = 256;
+  large_uplink.set_uplink_kbps(20'000);
+  supernodes.at(get_supernode_address(0)).context.uplink = &large_uplink;
+  supernodes.erase(supernodes.find(get_supernode_address(2)), supernodes.end());
+  world.supernode_addresses.resize(2);
+  has_two_supernodes = true;
+  for (int call_count = 0; call_count < 20; ++call_count) {
+    ASSERT_TRUE(try_add_call());
+  }
+  stream_all_calls(5s);
+  supernodes.erase(get_supernode_address(0));
+  stream_all_calls(45s);
+  // The queue of that class overflows at each burst of notices.
+  supernodes.at(get_supernode_address(1)).transport.dropped_class = TrafficClass::relay_setup;
+  stream_all_calls(5s);
+  for (CallClient& client : clients) {
+    client.audio_frames.clear();
+  }
+  stream_all_calls(30s);
+  const auto [count_min, count_max] = std::ranges::minmax(
+      clients | std::views::transform([](auto& client) { return client.audio_frames.size(); }));
+  EXPECT_GT(2 * count_min, count_max);
+  EXPECT_GT(count_min, 30 * call::frames_per_packet_max);
+}
 
 // journal/bugs/calls-drop-in-saturated-pool.md#equal-shares
 TEST_F(UnevenPoolTest, ExpectedFailureCallsSurviveTheLossOfNearlyAllOfTheUplink) {
