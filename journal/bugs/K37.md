@@ -143,3 +143,16 @@ At 8 kbit/s over TCP, the sender's limit rises to the full rate while its connec
 "Try one request at a time for an end with a slow uplink and no path" holds the limit while the end yields, and starts the low rate when a slow end loses its paths.
 With the second of these, 11 of 16 calls at 8 kbit/s were silent for 10 s, against 9, and 2 of 16 at 12 kbit/s, against none. The first alone was measured only in
 [the loss of the pool](pool-loss-drops-call.md#one-request-at-a-time-failed), where it gained nothing. It was reverted, and the three expected failures of slow links stay.
+
+## A trial that other traffic spoils (open)
+
+A model saw an end with 24 kbit/s send the full rate for 40 s, with two thirds of it lost. Its keepalives and its subscription timed out, and its presence lagged by 85 s.
+The end had been a supernode, and its other traffic kept the buffer full during the trial of the low rate. So the receiver took the loss for random, and never asked for a limit again.
+
+| Attempt: a limit despite a failed trial | Longest lag on that seed |
+|---|---|
+| At over 55% loss with a queue | 85.6 s, as before: a path that starts behind a full buffer shows no queue |
+| "Try limiting the rate at over 55% loss despite a failed trial" | 60.4 s, which still breaks the promise |
+
+The second passed the tests of calls. It was not kept, because there was no time to measure its cost under heavy random loss.
+`BacklogDetectorTest.ExpectedFailureLossOfMostPacketsRequiresALimitAfterAFailedTrial` shows the cause.

@@ -18,7 +18,7 @@ With that fix, one of five fresh seeds still had a gap of 2.4 s, in a call betwe
 which the detector took for a slow uplink. It now needs two such windows in a row, unless it has required a limit within the last minute
 (`BacklogDetectorTest.TwoTcpStallsInARowRequireNoLimit`, whose first form passed without the fix, because it ended a window only at a packet).
 
-**Cost.** A slow TCP uplink is first limited 0.5 s later. At 12 kbit/s and a fixed rate, one of eight calls was then silent for 10.2 s, against a longest silence of 8.5 s.
+**Cost.** A slow TCP uplink is first limited 0.5 s later: at half of the audio's rate within 2.5 s, not 2 s, which is the bound of its new test. At 12 kbit/s and a fixed rate, one of eight calls was then silent for 10.2 s, against a longest silence of 8.5 s.
 
 The case then kept every promise on its own seed and on 7101 to 7111. The longest gaps were 1.2 to 1.8 s, but **2.01 s** on seed 7107, which misses the expectation and was not traced.
 

@@ -26,4 +26,4 @@ So a network of up to 300 sessions asks every 2.25 s, one of over 4,800 as befor
 **Cost.** `Pool` has a new field, which an older client ignores. In a large network the wait is unchanged, and a client's first delay is still 3 to 6 s.
 
 **Tests.** `PoolLossTest.ClientsThatStartWithoutAPoolFindItsFirstSupernodeWithin5Seconds` was the expected failure, in which 2 of 20 did.
-`SupernodePoolTest.EmptyPoolStatesABackOffForTheNumberOfSessions` covers the directory.
+`SupernodePoolTest.EmptyPoolStatesABackOffForTheNumberOfSessions` covers the directory. `ExpectedFailureClientsOfALargeNetworkWithoutAPoolFindItsFirstSupernodeWithin5Seconds` shows what remains.

@@ -11,6 +11,8 @@ while other datagrams arrive, it delivers those datagrams itself.
 It does so only while the supernode has clients. Otherwise an operator-run peer behind a closed firewall could attach to itself, where no caller finds it.
 Looping always was rejected: it would change every self-attachment, and the round trips by which a peer sets its timers.
 
+A tester asked whether it keeps looping to an address that the NAT has given up. By reading, the next role report's reply ends the service and so the loop; without the directory it lasts. That was not run.
+
 **Cost.** About 80 bytes for each peer that may serve. The fix was not run behind a real NAT.
 
 **Test.** `HairpinTest.UserOfTheOnlySupernodeCallsAndIsCalled`, with whole peers, replaces the expected failure.

@@ -95,6 +95,16 @@ TEST_F(PoolLossTest, ClientsThatStartWithoutAPoolFindItsFirstSupernodeWithin5Sec
   EXPECT_EQ(get_clients_of(supernode).size(), clients.size());
 }
 
+// The directory of a large network states no shorter back-off.
+TEST_F(PoolLossTest,
+       ExpectedFailureClientsOfALargeNetworkWithoutAPoolFindItsFirstSupernodeWithin5Seconds) {
+  const Machines clients = add_clients(20);
+  network.run_for(20s);
+  const Machine& supernode = *add_machines(1, overlay::SupernodeMode::always).front();
+  network.run_for(5s);
+  EXPECT_EQ(get_clients_of(supernode).size(), clients.size());
+}
+
 TEST_F(PoolLossTest, ElectedPeerAttachesToItselfAndUpdatesItsHintWithin1Second) {
   const Machine& machine = *add_machines(1, overlay::SupernodeMode::automatic).front();
   ASSERT_TRUE(network.run_until([&] { return machine.get_role() == Role::supernode; }, 1min));

@@ -62,6 +62,22 @@ TEST_F(BacklogDetectorTest, LossInReorderedBurstsIsAnOverflow) {
   EXPECT_NE(detector.get_detection_time(), never);
 }
 
+// Other traffic kept the buffer full during the trial of the low rate.
+TEST_F(BacklogDetectorTest, ExpectedFailureLossOfMostPacketsRequiresALimitAfterAFailedTrial) {
+  receive_stream(50, 0s);
+  const auto receive_with_loss = [&](std::uint32_t lost_count) {
+    for (const TimePoint end = now + 20s; now < end;) {
+      now += (lost_count + 2) * audio_frame_interval;
+      stream_packet_count += lost_count;
+      receive_packet(++stream_packet_count, 1s);
+      receive_packet(++stream_packet_count, 1s);
+    }
+    return detector.get_backlog_kbps(now) % unlimited_backlog_kbps != 0;
+  };
+  ASSERT_FALSE(receive_with_loss(1));
+  EXPECT_TRUE(receive_with_loss(4));
+}
+
 TEST_F(BacklogDetectorTest, TwoTcpStallsInARowRequireNoLimit) {
   sender.uses_tcp = true;
   for (int phase = 0; phase < 26; ++phase) {
