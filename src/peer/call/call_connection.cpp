@@ -150,6 +150,10 @@ void CallConnection::handle_relay_notice(TimePoint now, Path& path, const Endpoi
   if (!std::exchange(path.has_relay_answered, true)) {
     path.remote = source;
   }
+  if (has_requested_address_ && observed_address_ == Address{} &&
+      notice.type == call::MediaType::challenge && source.protocol == Protocol::udp) {
+    set_observed_address(now, notice.observed_address);
+  }
   if (source != path.remote || state_.has_remote_ended()) {
     return;
   }
@@ -371,6 +375,19 @@ void CallConnection::publish_state(TimePoint now) {
   state_.publish_state(now, paths_);
 }
 
+// An attachment stays on TCP if its supernode once left a hello over UDP unanswered, and then
+// observes no address for a punch. A relay challenges a packet from an unknown one, and names it.
+void CallConnection::request_observed_address(TimePoint now) {
+  if (observed_address_ != Address{} || has_requested_address_ || context_.uses_tcp()) {
+    return;
+  }
+  Path* relay = paths_.find_path(PathId::first_relay);
+  if (relay != nullptr && relay->remote.protocol == Protocol::tcp && relay->is_confirmed()) {
+    has_requested_address_ = true;
+    sender_.send_unprobed_state(now, *relay, {relay->remote.address, Protocol::udp});
+  }
+}
+
 void CallConnection::send_due_states(Schedule& schedule) {
   publish_state(schedule.now);
   sender_.send_due_probes(schedule, is_punch_pending(schedule));
@@ -384,6 +401,7 @@ void CallConnection::send_due_states(Schedule& schedule) {
                               paths_.is_paced(schedule.now) && audio_.is_congested(schedule.now));
   }
   if (allows_direct_path()) {
+    request_observed_address(schedule.now);
     const bool has_audio = audio_.is_streaming(schedule.now) || selector_.is_remote_streaming();
     for (const Address& target : puncher_.poll_targets(schedule, has_audio)) {
       sender_.send_probe(schedule.now, *paths_.find_path(PathId::direct), {target, Protocol::udp});

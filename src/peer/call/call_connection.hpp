@@ -122,6 +122,7 @@ class CallConnection {
   bool handle_packet(TimePoint now, Path& path, const Endpoint& source, ByteView packet);
   void handle_state(TimePoint now, PathId path_id, const Endpoint& source, const StateFrame& frame);
   void set_observed_address(TimePoint now, const Address& address);
+  void request_observed_address(TimePoint now);
 
   void update_paths(Schedule& schedule);
   void detect_udp_block(Schedule& schedule);
@@ -168,6 +169,7 @@ class CallConnection {
   TimePoint ring_time_ = no_deadline;
   TimePoint answer_time_ = no_deadline;
   Address observed_address_;
+  bool has_requested_address_ = false;
   bool is_closed_ = false;
   bool is_answer_confirmed_ = false;
   /// During the current isolation.

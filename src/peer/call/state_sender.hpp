@@ -17,6 +17,10 @@ class StateSender {
   /// `defers_state`, the state waits for a packet that is due anyway.
   void send_due_probes(Schedule& schedule, bool defers_state);
   void send_probe(TimePoint now, Path& path, const Endpoint& destination);
+  /// Unlike a probe, it awaits no echo.
+  void send_unprobed_state(TimePoint now, Path& path, const Endpoint& destination) {
+    send_state(now, path, destination, std::nullopt);
+  }
   void send_heartbeat(Schedule& schedule, Duration interval);
   /// Sets when a packet last went out that stands in for a heartbeat.
   void set_send_time(TimePoint time) { send_time_ = time; }

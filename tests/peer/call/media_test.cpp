@@ -190,6 +190,16 @@ TEST_F(MediaTest, UsesTcpWhereUdpIsBlocked) {
   expect_gaps_below(30ms);
 }
 
+TEST_F(MediaTest, CalleeWhoseAttachmentsFellBackToTcpPunchesAHoleAtTheRing) {
+  can_punch = true;
+  callee.links.get_protocol_selector().set_preferred_protocol(Protocol::tcp);
+  sign_in_both();
+  callee.links.get_protocol_selector().set_preferred_protocol(Protocol::udp);
+  ASSERT_EQ(wait_for_reply(caller, dial_callee(caller)), std::nullopt);
+  network.run_for(1s);
+  EXPECT_TRUE(nat_permissions.contains({caller.host.address, callee.host.address}));
+}
+
 TEST_F(MediaTest, CallerThatReachesOnlyItsOwnAttachmentsPlacesACall) {
   caller.links.get_protocol_selector().set_preferred_protocol(Protocol::tcp);
   filter = [&](const Packet& packet) {
