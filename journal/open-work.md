@@ -2,9 +2,62 @@
 
 What the known issues do not show: what was not run, what got worse, and what must be decided. All testers and reviewers were models.
 
+## Promises and answers
+
+| Goal | State |
+|---|---|
+| [`consumer-outage` at 300,000](results/outage-at-full-size.md) | **Invalid**, by 84 ms of lag, on the code before this work. 0.02% of the calls between devices with a session failed. It had late replies, and broke `presence_lag` for one user. That device now shows its own presence; the run was not repeated |
+| [`consumer-flash` at 300,000](results/flash-at-full-size.md#the-third-run) | Valid, and recovers in about **135 s**, against 120. It had late replies, and one takeover was noticed after 7.9 s |
+| The outside scripts of promises and answers | 47 of 52 held before this work, and each of the other five on the commit of its fix |
+| `password-change-drops-call`, `long-list-starves` | Pass on their own seeds and five fresh ones, in simulation |
+| `congested-server-keeps-records` | One fresh seed of five **breaks `presence_lag`**, with 85 s |
+| `reordered-burst-paces-call` | Keeps its promises. About one seed in eight **misses its audio gap** |
+| [50 random storms](results/random-storms.md) with new addresses | None broke a promise on 987ee74d. Of 115 earlier ones, one showed a bug that is fixed, and seed 1050 a late recovery after a lost quorum, which is not |
+| [baresip behind a NAT](results/baresip-behind-nat.md) | Passed twice, before the last fixes of the gateway |
+| An outside recorder | Failed all 15 runs before this work, mostly on the times of missed calls. On 6a119bf9 it passed **one** seed each at 3, 4 and 6 replicas |
+
+Three testers had an hour each with the code before this work, and found 10 bugs. Three more had 30 minutes each with 987ee74d, and found 13, of which about half were regressions or gaps of the fixes. All 23 were fixed, some with a remainder in the known issues.
+
+### Open, with neither an attempt nor a complete proof
+
+Each has an expected failure, unless the known issues say "no test".
+
+- A takeover that `restore` loses, while the old witnesses can be reached. A ring question that shows an invisible user's floor. A replaced session's late news.
+- A replaced device that alone reaches the directory of a large network. 120 mutual contacts on one slow supernode. A false claim of a restarting pool.
+- A login across a reboot of all replica hosts. A copy that changes the password. A reused name after a wall clock's step. `clear_missed_calls` and an unseen call.
+- A token without `iat`, a stray RTP stream, a reused RTP port and a wholly firewalled pool have only a written argument.
+
+Attempts failed for: [two paused machines](bugs/paused-pair-answers-replaced-session.md), slow index groups, presence after a mass failure, and calls of very slow ends. A wrongly applied entry, presence after a large `restore` and a supernode's blocked UDP got no new attempt.
+
+### Costs
+
+- A restarted device rings for strangers only once it is confirmed. `shared-patch`'s time to callable rose from 2.0 to 2.3 s at p95, and up to 3.2 s at p99. The figure of the first ring below precedes that.
+- `block_user` and `remove_contact` wait up to 1.5 s for the witnesses. A password change takes one more round trip, log entry and fence.
+- A young network's takeovers and restores can wait 7.5 minutes. After a mass restart, blocked sign-ins can last 2 minutes longer, and so over 10 minutes at worst.
+- `distant-calls` fails 23.4% of its calls instead of 20.8%. After the loss of 80% of a slow pool, about one point more fail on all 7 seeds; the cause is unknown. All calls of an overbooked relay lose frames.
+- `flash-storm` missed another bound in two runs, and `sharp-storm` at 600 kbit/s its amplification once.
+- A firewall that filters only by IP passes the new dial-back. Older supernodes count requests for notices as malformed. 0.3 cannot read a `replica.toml` that repeats `[admin_keys]`.
+
+### Not checked
+
+- No tester has tried the commits after 987ee74d, which include the fixes of its 13 bugs.
+- No model covers: held replies of revocations, resumes sent to witnesses, renewals without a quorum, pending contacts, the order of a device's own logins, the replacement's witness tag, the saturated counter, log dates of list changes, the witnesses' verdict on an own revoked certificate,
+  queries of sessions, replaced presence leases, the eviction threshold, audit numbers and the dial-back.
+- Not seen to fail: the tests of new addresses, logout tokens, a copy's verdict from witnesses, CPU shedding, `ChoiceCollectorTest`, the lease alert and two of re-INVITEs. Without a test: the delay after a 491, and the timeout after only a 100.
+- The expected failure of a lost ledger and the harness's real-process test of new addresses were not looped ten times. One of ten loops of the gateway's new tests had two timeouts in their set-up, on overloaded cores.
+- [The review](results/review-of-changed-checks-0.4.md#changes-of-the-work-on-promises) has each changed check.
+
+### Leads
+
+- In a full relay, up to 9 of 20 calls were first silent for 11 to 18 s. A plain client whose UDP becomes blocked was uncallable for 25 s.
+- A snapshot from between a replacement's two steps resumed and rang after its original was killed. Crossed dials both fail in an outage if one user may exclude the other.
+- A nearly idle directory answered `overloaded` with waits of 5 s. With every `runtime_dir` hung, `serving` is 0 although writes succeed. `import` accepts an all-zero verifier. A rebuild never leaves a slow source.
+- During a download's back-off, `/health` does not say that the disk is full. `status` says "3 of 3" if DNS omits two dead replicas of five. A script's `sign_out` after a refused sign-in signs out the previous user.
+- A supernode may keep looping datagrams to an outdated own address. etcd 3.5 is still untested.
+
 ## Overload and speed
 
-Most figures are from a busy machine, or from simulations of 3,000 to 6,000 clients. Many compare with the code before this work instead of 0.3, and include other changes. No outside tester has tried any of it.
+Most figures are from a busy machine, or from simulations of 3,000 to 6,000 clients. Many compare with the code before this work instead of 0.3, and include other changes.
 
 | Figure | 0.3 | Now | Target | Entry |
 |---|---|---|---|---|
@@ -12,8 +65,7 @@ Most figures are from a busy machine, or from simulations of 3,000 to 6,000 clie
 | The same: failed calls a minute later; the pool's growth | 95%; 4 times | None; none. One run without idle time grew 2.3 times and still failed calls | 1%; 1.5 | |
 | Datagrams a second of a silent client | 15 to 28 | 3.9, and **4.3 to 5.4** with calls | 4 | [Send budget](decisions/send-budget.md) |
 | Log commands a second of a ring on a slow log | 12 | 1.0 | 1.2 | [Copies](decisions/slow-log-copies.md) |
-| Datagrams a second in `consumer-outage` | 2.9 | **2.4**, simulated | 1.5 | [Idle datagrams](decisions/idle-datagrams.md) |
-| `consumer-flash` at 300,000 | Never | **Never** | 120 s | [The run](results/flash-at-full-size.md) |
+| Datagrams a second in `consumer-outage` | 2.9 | **2.4** | 1.5 | [Idle datagrams](decisions/idle-datagrams.md) |
 | Restart to first ring without the directory | 2.0 s, simulated | 1.3 s, simulated | 1.66 s | [Former attachments](decisions/former-attachments.md) |
 | Password sign-in in a wave: median; 90% | Not comparable | **1.0 to 2.3 s; 1.5 to 3.5 s**, in a patched simulator | 1.1; 3 s | [Login waves](decisions/login-waves.md) |
 | Server CPU of a direct call; a relayed one | 160; 255 µs | **144; 224 µs** | 95; 191 | [Call CPU](decisions/call-cpu.md) |
@@ -21,7 +73,7 @@ Most figures are from a busy machine, or from simulations of 3,000 to 6,000 clie
 
 [A rebuild](decisions/lasting-rebuild.md) now makes lasting progress with scaled-down bounds. It has not run at full size.
 
-**Not run:** `consumer-outage` at 300,000; the triggers at 70 and 90% utilization; `pool-loss` on 18 cores. The exhaustion of a shard's descriptors was not reproduced again, and the harness's weights are unchanged. [Late missed calls](bugs/late-missed-calls.md) are traced only in a small simulation.
+**Not run:** the triggers at 70 and 90% utilization; `pool-loss` on 18 cores. The exhaustion of a shard's descriptors was not reproduced again, and the harness's weights are unchanged.
 
 ### Weaker, or unchecked
 
@@ -32,7 +84,6 @@ Most figures are from a busy machine, or from simulations of 3,000 to 6,000 clie
 - A pool that dies while its candidates are paused is replaced up to 30 s later. A client that can receive but not send notices that after 4 s, not 1.5. In a wave of logins, notices arrive up to 1 s later.
 - The four recovery scenarios keep their bounds on failed calls, but [recover more slowly](results/overload-side-by-side.md#simulated-recovery): callable up to 0.7 s later at p95, and `flash-storm`'s presence lags by up to 71 s. Their short forms can exceed 0.5%.
 - Not seen to fail without their fix: `SendBudgetTest`, `ReplacementBudgetTest`, `AppendLimitTest`, the deferral tests, and some tests of `LoginWave`, requests and alerts. The packed UDP batches and the hello loop have no test.
-- The flash has an expected failure only for its TCP connections.
 - Untraced: a first ring after 72 s in `real-morning`; a missed call without an event; an uplink estimator that does not yield behind a 100 ms buffer at 90% cross traffic.
 
 ## State of 0.4
@@ -40,7 +91,7 @@ Most figures are from a busy machine, or from simulations of 3,000 to 6,000 clie
 The crashes, the upgrade, the revocations, the leaks, the lost data, the order of logins and the blocked sign-ins that outside testers found in 0.3 are fixed, except as listed here. All 53 of those scripts
 held on real processes: two on early code, and 51 on 3db37309, which five fixes followed. The scripts of earlier versions were rerun only in part.
 
-Three testers had an hour each with 0.3, and found 24 bugs. Four more had 30 minutes each with the fixes, and found 28, most of them regressions or gaps of those fixes. No tester has tried the commits after 36f67c99, and the last
+Three testers had an hour each with 0.3, and found 24 bugs. Four more had 30 minutes each with the fixes, and found 28, most of them regressions or gaps of those fixes. The last
 one still found eight bugs, of which these three were fixed last: [a missed notice](bugs/expired-party-misses-takeover.md), [a previous handset](bugs/reused-port-accepts-previous-handset.md) and [a misdated call](bugs/clock-step-drops-queued-missed-call.md). So the replacement after a password change and the gateway's choice of a media source probably have more.
 
 **Not run:** `real-morning` and `shared-patch` on real processes. Simulated with seed 8101 on b01adacd, they broke no promise, and failed 0 of 2,709 and 0 of 4,569 calls. `real-morning` still misses its time to callable (3.49 s), audio gap (1.75 s) and amplification (1.56).
@@ -94,7 +145,6 @@ Seen once, or only read:
 - In simulations by an outside generator, 3 of 10 seeds broke a promise: a late reply and a late end of a session, both on supernodes with at most 1% of a core, and a stranger's ring at an invisible user. That was probably [a ring during the setup](bugs/invisible-during-setup-rings-for-stranger.md), since fixed; the seed was not rerun.
 - After `--witness-leases none`, a second `restore` may skip a wait. Shards never merge.
 - Peers that return to 0.3 exit, which can block takeovers.
--
 - By reading, a key renewal ignores sessions with an expired certificate, and witnesses do not protect their `invisible`.
 - Password hashes that have timed out keep a core busy.
 

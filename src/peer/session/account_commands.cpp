@@ -52,10 +52,14 @@ void AccountCommands::set_password(TimePoint now, CommandId id, const Command& c
       return;
     }
     request.set_create_account(proof->data(), proof->size());
-    if (context_.sign_in_time_max != no_deadline) {
-      request.set_creation_age_seconds((now - context_.sign_in_time_max) / 1s);
-    }
     DirectoryRequest creation = prepare_request(pending, wire::serialize_message(request));
+    if (context_.sign_in_time_max != no_deadline) {
+      creation.encode_plaintext = [request,
+                                   start_time = context_.sign_in_time_max](TimePoint time) mutable {
+        request.set_creation_age_seconds((time - start_time) / 1s);
+        return wire::serialize_message(request);
+      };
+    }
     creation.token = reservation.token;
     client_.send_request(
         now, std::move(creation),

@@ -25,6 +25,25 @@ TEST(AccountCreationTest, FindsTheOnlyReplicaThatIsReachableOverTcp) {
   }
 }
 
+TEST(AccountCreationTest, RetransmissionOfABackdatedCreationDoesNotUndoADeletion) {
+  DirectoryWorld world;
+  SessionDevice& owner = world.add_signed_in_device("ann");
+  SessionDevice& unattended = world.add_device();
+  unattended.get_context().sign_in_time_max = world.network.now;
+  std::vector<Packet> lost_packets;
+  world.record_packets(unattended, lost_packets, /*is_delivered=*/false);
+  Command command = world.make_sign_in("ann");
+  command.kind = CommandKind::create_account;
+  const CommandId id = unattended.start_command(command);
+  world.network.run_for(2500ms);
+  command.kind = CommandKind::delete_account;
+  ASSERT_FALSE(owner.run_command(command).error);
+  world.network.filter = nullptr;
+  world.network.run_for(reply_deadline);
+  ASSERT_TRUE(unattended.replies.at(id).error);
+  EXPECT_EQ(unattended.replies.at(id).error->code, ErrorCode::superseded);
+}
+
 TEST(AccountCreationTest, RepetitionUsesTheSlotOfItsRefusal) {
   DirectoryWorld world(1, harness::get_model_suite());
   world.add_users(100);
