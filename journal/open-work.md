@@ -45,7 +45,7 @@ Attempts failed for: [two paused machines](bugs/paused-pair-answers-replaced-ses
   queries of sessions, replaced presence leases, the eviction threshold, audit numbers and the dial-back.
 - Not seen to fail: the tests of new addresses, logout tokens, a copy's verdict from witnesses, CPU shedding, `ChoiceCollectorTest`, the lease alert and two of re-INVITEs. Without a test: the delay after a 491, and the timeout after only a 100.
 - The expected failure of a lost ledger and the harness's real-process test of new addresses were not looped ten times. One of ten loops of the gateway's new tests had two timeouts in their set-up, on overloaded cores.
-- [The review](results/review-of-changed-checks-0.4.md#changes-of-the-work-on-promises) has each changed check.
+- [The review](results/review-of-changed-checks-0.4.md#changes-of-the-work-on-promises) has each changed check. Four are looser.
 
 ### Leads
 

@@ -65,3 +65,26 @@ Two models that had not written them read these.
 | The expected failure of permits on a slow log became a test | The same bound, with two supernodes and 30 s instead of four and 2 minutes |
 | A silent call's probe is INFO | Only the method changed |
 | A 407 pauses all tunnels only for port 443 | **A narrower precondition**, which follows the change of behaviour. The new test covers the other ports |
+
+## Changes of the work on promises
+
+A model that had written none of them read these, up to 1727932e.
+
+| Change | Verdict |
+|---|---|
+| The workload: eligible hosts create no accounts | **Looser.** It followed three invalid runs of a new simulated scenario. In every scenario, no witness or supernode now runs `create_account`, or is erased in the read-back. No event stated that fault, and `lose_state_fraction` still erases them |
+| `FormerAttachmentTest.DeviceRingsBeforeItHasPublishedItsLocation`: the caller is a contact, not a stranger | **Looser.** A stranger now rings only after the confirmation, which is the cost of a privacy fix. After this review, `StrangerRingsOnceTheDeviceIsConfirmed` restored the old set-up and its 5 s, without "before `signed_in`" |
+| `BacklogDetectorTest.TcpUplinkOfHalfTheRate…`, new in this range: 2 s became 2.5 s | **Looser** than its first form, whose fixture ran no timer. The 0.5 s is a recorded cost of a fix. Its sibling has two longer stalls, not three, because the first form passed without the fix |
+| `--storms-only`: new addresses, losses of the quorum, longer lists, more account changes | Stricter in its faults. **Looser** in one respect: it draws no network under 3,000 clients. Each seed gives another storm. Other random schedules draw as before |
+| `PoolLossTest.ClientsThatStartWithoutAPool…` passes with a back-off that the directory states | As strict, after this review. The fix covers only small networks, so the old body is an expected failure again, and the known issue is back |
+| `NewEligiblePeersServeAsWitnesses` became `NewWitnessesTest` | As strict: the same body, then a check of the lease's end. The fix covers 7 minutes of an outage, not 3.5 h, as the limits state |
+| `ElectedPeerAttachesToItselfBehindANatWithoutHairpinning` became `HairpinTest` | Stricter: the same filter and 2 minutes, with whole peers, both modes and calls both ways |
+| `GrowingQueuePhaseTest.LeavesTheRelayInTimeWheneverTheAudioStarts` | Stricter: fixed, and with twice as many phases |
+| Fixed, with the same body: `UnusedClaimMayHave64Bits`, `PartitionEvictsNoSupernodeThatHasClients`, `AttachesToItselfWithin1Second`, `RingLastsBehindADeepBuffer`, `CallsSurviveTheLossOfMostOfTheUplink`, `DeviceWithWorkingUdpStopsDiallingSilentReplicas`, `ChoiceThatOnlyTheWitnessesHaveHoldsAfterTheOutage`, `WitnessesThatJoinedLaterKnowOfARemoval`, `LateReportIsListedAfterTheWallClockIsSetBack`, `IndexRefusesThePresenceAfterEveryMemberHasRestarted`, `test_response_to_a_trunk_goes_to_the_port_in_via` | Stricter: each must now pass |
+| 36 added expected failures | As strict: no test that passed became one. Some show a harder case of a fixed bug, and some a new fix's cost, such as `DeviceRingsInAnOutageBetweenTheTwoSteps` |
+| `records.pml` and `short_leases.pml` | Stricter: two more configurations and four more weakened variants. By reading, the new guards remove no behaviour from the old configurations |
+| `every-event.toml`: half of the victims get a new address | Stricter |
+| `ScriptedWitness` keeps a provisional lease only briefly; the test cluster sends UDP dial-backs | As strict: both follow the product |
+| `StaleBlockIsDetectedBeforeAnyRead`, `AuditLog.KeepsItsLimit…`, and the fixtures of tokens, SIP, hosts, presence and `UnevenPoolTest` | As strict: extracted helpers, a renamed accessor, and options that are off by default |
+| Limits: repeated epochs, a login during a reboot, a rolled-back block, a lone device's late news, and `unknown` presence moved to the known issues | Stricter: they count as open bugs |
+| Limits: a missed call across a clock step and a power loss, and supernodes that nothing can reach, are now limits of any design | As strict: both were known issues, and are narrower now. The first had dropped "or lost", which is restored |
